@@ -22,4 +22,6 @@ Before these fixes 2 of 40 seeds replaced a final block: one by this bug, and on
 
 **Costs.** A copied or remade home that starts within a block or two of a change votes only in the new epoch. If the chain needs it at that moment, operators vouch or recover. A newcomer reports one block later.
 
-**What remains.** A copy does not know of a change whose motion lies in blocks that none of its peers knows to be final. That takes a whole notice of such blocks. From reading; not tried.
+**A change that no survivor knows of.** This was left as a lead: its motion lies in blocks that none of them knows to be final, which takes a whole notice of such blocks. Marks have since replaced originals and copies, and a new mark bounds the heights that it may have missed without knowing of any change.
+It was then tried on whole nodes, with every vote to finalize lost. The draft rightly doubted later blocks: `a_change_that_no_survivor_knows_to_be_decided_leaves_later_blocks_in_doubt`.
+But it counted the notice in blocks as of the last final one, and a pending change to longer blocks shortens that. A testimony now gives the shorter notice: `so_does_one_whose_notice_had_fewer_blocks_after_a_change_of_the_block_time`. Neither test has the next roster seal a block, so they show the missing doubt and no lost payment.

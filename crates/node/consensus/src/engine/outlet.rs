@@ -52,7 +52,9 @@ impl CheckedSender for &mut Outlet {
         let view = vote.view().get();
         if let Some((boot, signer)) = &self.observer {
             let (view, term) = (committee.chain_view(view), committee.id());
-            boot.observe(SignedVote { signer: *signer, view, term, choice: choice(&vote) });
+            if !boot.observe(SignedVote { signer: *signer, view, term, choice: choice(&vote) }) {
+                return Unreliable::new(Feedback::Ok);
+            }
         }
         let peer = |place: usize| committee.peers()[place].clone();
         let hearers = |voter| Recipients::Some(audience(committee, voter, view).map(peer).collect());

@@ -96,6 +96,7 @@ struct Hardware {
     clock_memory: Arc<KeptClock>,
     power: watch::Sender<Power>,
     may_panic: AtomicBool,
+    loses_finalizes: AtomicBool,
     work_time: Mutex<Duration>,
     /// While it is paused, the tasks that are ready to run.
     held: Mutex<Option<Vec<Waker>>>,
@@ -207,6 +208,7 @@ impl Machine {
             clock_memory: Arc::default(),
             power: watch::Sender::new(Power::Off),
             may_panic: AtomicBool::new(false),
+            loses_finalizes: AtomicBool::new(false),
             work_time: Mutex::default(),
             held: Mutex::default(),
         }))
@@ -303,6 +305,11 @@ impl Machine {
         self.0.world.net.lags.lock().insert(self.0.number, lag);
     }
 
+    /// Has its votes to finalize get lost on the way, so that blocks are only notarized.
+    pub fn lose_votes_to_finalize(&self) {
+        self.0.loses_finalizes.store(true, Ordering::Relaxed);
+    }
+
     /// Makes each sync of its consensus storage take longer, in the partitions whose names contain this text.
     pub fn slow_down_disk(&self, partitions: &'static str, by: Duration) {
         self.0.disk.slow_down(partitions, by);
@@ -357,9 +364,12 @@ impl Boot {
         offset(true_time, self.clock_offset_ms)
     }
 
-    /// Notes a vote as it leaves the machine.
-    pub fn observe(&self, vote: SignedVote) {
+    /// Notes a vote as it leaves the machine, and says whether it travels on.
+    pub fn observe(&self, vote: SignedVote) -> bool {
+        let is_lost = matches!(vote.choice, Choice::Finalize(_))
+            && self.hardware.loses_finalizes.load(Ordering::Relaxed);
         self.hardware.world.votes.lock().entry(vote.signer).or_default().insert(vote);
+        !is_lost
     }
 
     /// Runs a blocking call, between two random waits.

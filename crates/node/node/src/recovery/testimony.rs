@@ -15,8 +15,9 @@ use std::sync::{
 };
 use stepwise_chain::{Data, Handover, Sealed, Tenure};
 use stepwise_consensus::{Voter, Votes, Wait};
+use stepwise_engine::State;
 use stepwise_trust::{Heard, NextRoster, Recovery, Testimony};
-use stepwise_types::{Block, Hash, Header, lag::stale_after};
+use stepwise_types::{Block, Hash, Header, Params, lag::stale_after};
 
 /// What a node holds above its last block. The fields are those of a [`Testimony`].
 #[derive(Default)]
@@ -138,7 +139,7 @@ impl Testifier {
                     validators: next.validators.iter().map(|validator| validator.identity).collect(),
                 },
             ),
-            notice_blocks: state.params().notice_blocks.min(state.params().repair_notice_blocks),
+            notice_blocks: self.least_notice(&state),
             is_stopped: may_be_stopped && self.is_stopped(is_level),
             known_height,
             knows_later_epoch: data.epochs().term().epoch > epoch.number,
@@ -160,6 +161,17 @@ impl Testifier {
             ..common
         };
         Ok((testimony, votes.map_or(0, |votes| votes.view.max(votes.final_view))))
+    }
+
+    /// The fewest blocks of notice that a decision in a later block can have. Longer blocks make for fewer.
+    fn least_notice(&self, state: &State) -> u64 {
+        let coming = state
+            .system()
+            .timing
+            .pending()
+            .map(|it| self.env.genesis.params.at_block_time(it.to.block_time_ms));
+        let least = |params: &Params| params.notice_blocks.min(params.repair_notice_blocks);
+        coming.iter().map(least).fold(least(state.params()), u64::min)
     }
 
     /// What it can say of a term from its handovers alone.

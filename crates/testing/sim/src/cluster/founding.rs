@@ -107,8 +107,29 @@ pub fn simulate_on(
 
 /// The same, from these first accounts.
 pub fn simulate_from(
-    (_dir, snapshot): (TempDir, Snapshot),
+    accounts: (TempDir, Snapshot),
     protocol: Protocol,
+    validators: usize,
+    seed: u64,
+    test: impl AsyncFnOnce(&mut Cluster) + Send,
+) -> String {
+    found_and_run(accounts, |params| Params { protocol, ..params }, validators, seed, test)
+}
+
+/// Like [`simulate_with`], with the usual parameters changed.
+pub fn simulate_under(
+    change: impl FnOnce(Params) -> Params,
+    validators: usize,
+    seed: u64,
+    test: impl AsyncFnOnce(&mut Cluster) + Send,
+) -> String {
+    let change = |params| change(Params { protocol: Protocol::newest(), ..params });
+    found_and_run(genesis_folder(), change, validators, seed, test)
+}
+
+fn found_and_run(
+    (_dir, snapshot): (TempDir, Snapshot),
+    change: impl FnOnce(Params) -> Params,
     validators: usize,
     seed: u64,
     test: impl AsyncFnOnce(&mut Cluster) + Send,
@@ -116,7 +137,7 @@ pub fn simulate_from(
     let genesis = Genesis {
         operators: operators().map(|key| key.public()).into(),
         validators: (0..validators).map(|index| keys_of(index).validator()).collect(),
-        params: Params { protocol, ..snapshot.genesis().params },
+        params: change(snapshot.genesis().params),
         ..snapshot.genesis().clone()
     };
     let seeded = Folders::default();

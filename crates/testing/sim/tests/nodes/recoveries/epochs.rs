@@ -1,6 +1,8 @@
 //! The chain stops near a change of roster, and the survivors must show whether the next epoch began.
 
 use super::*;
+use stepwise_sim::cluster::{simulate_under, simulate_with};
+use stepwise_types::{BlockTimeChange, Params, RosterChange};
 
 /// The roster changes. `survivors` stop at the old epoch's last block: the last of them before it if `one_is_off`, and
 /// the others with a vote for it. The rest go on, and lose their homes. It gives that height.
@@ -127,5 +129,61 @@ fn the_holders_of_an_epochs_last_block_go_on_after_a_loss_that_kept_it() {
         start(cluster, &[2, follower]).await;
         cluster.reach(last + 4, &[2, follower]).await;
         cluster.all_vote(&[0, 1, 2, 4]).await;
+    });
+}
+
+/// No vote to finalize arrives from the block before a change of roster is decided until after it is due.
+async fn pass_a_change_unfinalized(cluster: &Cluster, notice: Height) {
+    cluster.sites.iter().for_each(|site| site.machine.lose_votes_to_finalize());
+    let state = cluster.node(0).serving().unwrap();
+    // The first block is under way, and the motion must wait for the next.
+    cluster.pass(BLOCK_TIME).await;
+    let height = state.height() + notice + 4;
+    let remove_validators = vec![cluster.sites[4].identity()];
+    let action = Action::Roster(RosterChange { height, remove_validators, ..RosterChange::default() });
+    let sequence = state.system().ballots.sequence;
+    let motion = Motion { chain_id: cluster.genesis.chain_id(), sequence, expires: height, action };
+    for key in operators() {
+        cluster.node(0).govern(Message::Approval(motion.approve_on(None, &key))).await.unwrap();
+    }
+    let view = || cluster.sim.votes().iter().map(|vote| vote.view).max().unwrap();
+    let last_view = view() + notice + 6;
+    cluster.until("the notice passed", || view() >= last_view).await;
+    cluster.split(&[&[0], &[1], &[2], &[3], &[4]]);
+    cluster.pass(30 * BLOCK_TIME).await;
+}
+
+async fn doubts_a_change(cluster: &Cluster) {
+    let words = cluster.testimonies(&[0, 1, 2, 3, 4]).await.unwrap();
+    let ending = stepwise_trust::Ending::of(&words).unwrap();
+    assert!(words.iter().all(|word| word.is_intact && word.next_roster.is_none()));
+    let doubts = ending.doubts.concat();
+    assert!(
+        doubts.contains("may have decided a change"),
+        "{} blocks are kept: {doubts}",
+        ending.blocks.len()
+    );
+}
+
+#[test]
+fn a_change_that_no_survivor_knows_to_be_decided_leaves_later_blocks_in_doubt() {
+    simulate_with(5, 6, async |cluster| {
+        pass_a_change_unfinalized(cluster, cluster.genesis.params.notice_blocks).await;
+        doubts_a_change(cluster).await;
+    });
+}
+
+#[test]
+fn so_does_one_whose_notice_had_fewer_blocks_after_a_change_of_the_block_time() {
+    let longer_notice = |params| Params { notice_blocks: 20, repair_notice_blocks: 20, ..params };
+    simulate_under(longer_notice, 5, 6, async |cluster| {
+        let change = BlockTimeChange {
+            block_time_ms: 4 * BLOCK_TIME.as_millis() as u64,
+            height: cluster.held(0) + 25,
+        };
+        cluster.decide(Action::BlockTime(change)).await;
+        cluster.reach(change.height - 2, &[0]).await;
+        pass_a_change_unfinalized(cluster, 5).await;
+        doubts_a_change(cluster).await;
     });
 }
