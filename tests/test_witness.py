@@ -5,12 +5,26 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 import tempfile
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from harness import PROGRAM, attempt, eventually, fetch, follower, frozen, own_ports, running, stepwise, stop
+from harness import (
+    PROGRAM,
+    ROOT,
+    attempt,
+    eventually,
+    fetch,
+    follower,
+    frozen,
+    own_ports,
+    running,
+    stepwise,
+    stop,
+)
 from test_ceremony import Ceremony
 
 
@@ -35,10 +49,11 @@ class Machines(ExitStack):
             }
         }
 
-    def start(self, *homes):
+    def start(self, *homes, **variables):
         for home in homes:
             command = [PROGRAM, "node", "--home", home]
-            self.enter_context(running(command, home / "node.log", signal.SIGKILL, **self.on(home)))
+            env = self.on(home)["env"] | variables
+            self.enter_context(running(command, home / "node.log", signal.SIGKILL, env=env))
 
     def cut_power(self, *homes):
         for home in homes:
@@ -104,6 +119,42 @@ def test_with_remote_witnesses_a_power_cut_needs_no_person_though_one_stays_off(
     machines.cut_power(*devnet.homes)
     machines.start(*devnet.homes[:3])
     goes_on(devnet.apis[:3], height)
+
+
+def an_hour_ahead(folder):
+    """The variables that give a node such a wall clock."""
+    source, library = ROOT / "tests/faulty_machine.c", folder / "faulty.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-DCLOCK_AHEAD_SECONDS=3600", source, "-o", library], check=True
+    )
+    return {"LD_PRELOAD": str(library)}
+
+
+def minutes_ahead(api):
+    return round((node(api)["applied_time_ms"] / 1000 - time.time()) / 60)
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50, "options": ["--witnesses"]}], indirect=True)
+def test_remote_witnesses_keep_the_time_through_a_power_cut(devnet, machines):
+    height = goes_on(devnet.apis)
+    machines.cut_power(*devnet.homes)
+    machines.start(*devnet.homes[:3], **an_hour_ahead(devnet.folder))
+    goes_on(devnet.apis[:3], height)
+    assert minutes_ahead(devnet.apis[0]) <= 0
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
+def test_vouching_after_a_long_outage_needs_its_length(devnet, machines):
+    height = goes_on(devnet.apis)
+    machines.cut_power(*devnet.homes)
+    machines.start(*devnet.homes, **an_hour_ahead(devnet.folder))
+    waits(devnet.apis[0], "stepwise node vouch")
+    for options, reason in [([], "--outage"), (["--outage=1m"], "you do not confirm")]:
+        refused = machines.node("vouch", devnet.homes[0], *options)
+        assert refused.returncode == 1 and reason in refused.stderr and "stood for 1h" in refused.stderr
+    assert all(machines.node("vouch", home, "--outage=1h 2m").returncode == 0 for home in devnet.homes[:3])
+    goes_on(devnet.apis[:3], height)
+    assert minutes_ahead(devnet.apis[0]) > 55
 
 
 @pytest.mark.parametrize("devnet", [{"accounts": 50, "options": ["--witnesses"]}], indirect=True)

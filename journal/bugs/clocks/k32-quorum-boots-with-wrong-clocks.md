@@ -1,4 +1,6 @@
-# A quorum that booted with wrong clocks set off scheduled calls (K32; open in part)
+# A quorum that booted with wrong clocks set off scheduled calls (K32)
+
+**Fixed** by [the time travelling with the mark](../../decisions/time-travels-with-the-mark.md). The test is `a_quorum_that_boots_with_wrong_clocks_sets_nothing_off`, and the doubt about leaps is gone. The rest describes 0.8.0.
 
 **Found by** a model, testing 0.7.0. If three of four validators boot an hour ahead, timestamps follow them, holds expire and fees are taken.
 
@@ -10,6 +12,6 @@
 
 **Cost.** After a power cut of over 15 minutes, scheduled calls wait for one operator, and each rebooted validator shows a notice until its own operator acts. By reading, so does a rebooted one that is restarted again during a long state sync.
 
-**What remains.** Members' calls read the wrong time meanwhile, so a capture can fail as expired, and a `marrow-jobs` cut-off can come early. Clocks that are under 15 minutes fast are believed, and so is [a leap that a validator's new home has not seen](new-disk-believes-a-leap.md), if its own clock is wrong too. `known_issue_a_quorum_that_boots_with_wrong_clocks_sets_nothing_off` shows the first.
+**What remains.** Members' calls read the wrong time meanwhile, so a capture can fail as expired, and a `marrow-jobs` cut-off can come early. Clocks that are under 15 minutes fast are believed, and so is [a leap that a validator's new home has not seen](new-disk-believes-a-leap.md), if its own clock is wrong too. `a_quorum_that_boots_with_wrong_clocks_sets_nothing_off` shows the first.
 
 **Not chosen.** Holding the timestamps themselves back would misdate every payment after each real outage, which is the commoner case. No rule is right in both.

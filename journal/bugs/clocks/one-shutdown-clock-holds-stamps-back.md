@@ -1,4 +1,6 @@
-# After an outage, one slow clock and one silent validator hold timestamps back (open)
+# After an outage, one slow clock and one silent validator hold timestamps back
+
+**Fixed** by [the time travelling with the mark](../../decisions/time-travels-with-the-mark.md). The proof below assumes that no clock ran through the outage and that nobody is asked. The test is `one_slow_clock_and_one_silent_validator_hold_no_stamp_back_after_an_outage`. The rest describes 0.8.0.
 
 **Found by** a model that tested [the rule for silent validators](two-slow-clocks-turn-time-back.md). 0.7.0 does not have it. One of four validators booted with the time of its shutdown, and another stayed off. Timestamps lagged by the whole outage, in two runs of two.
 
@@ -16,4 +18,4 @@ The rule stays, since a leap ahead takes fees that cannot be undone. By reading,
 
 The doubt about leaps does not make the second safe, since members' calls would still read the early time.
 
-**Test.** `known_issue_one_slow_clock_and_one_silent_validator_hold_no_stamp_back_after_an_outage`.
+**Test.** `one_slow_clock_and_one_silent_validator_hold_no_stamp_back_after_an_outage`.

@@ -11,5 +11,5 @@ pub mod panics;
 pub mod runtime;
 pub mod sim;
 
-pub use clock_memory::{ClockMemory, ClockSetting};
+pub use clock_memory::{ClockMemory, ClockReply, WitnessClock};
 pub use host::{Host, HostConfig, Task, Traffic};

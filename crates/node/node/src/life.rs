@@ -2,7 +2,6 @@
 
 use crate::{
     chain::Chain,
-    clock::Leaps,
     env::Env,
     health::{Failure, Unavailable},
 };
@@ -29,7 +28,6 @@ const RETRY_PAUSE_PER_VALIDATOR: Duration = Duration::from_millis(2);
 pub struct Life {
     env: Arc<Env>,
     chain: Arc<Chain>,
-    leaps: Arc<Leaps>,
     /// It is never held over work, a wait or another lock, so any thread may take it.
     owned: Mutex<Owned>,
     heights: watch::Sender<Height>,
@@ -41,9 +39,9 @@ struct Owned {
 }
 
 impl Life {
-    pub fn new(env: Arc<Env>, chain: Arc<Chain>, leaps: Arc<Leaps>) -> Self {
+    pub fn new(env: Arc<Env>, chain: Arc<Chain>) -> Self {
         let owned = Mutex::new(Owned { lifecycle: Lifecycle::new(env.block_time()), state: None });
-        Self { env, chain, leaps, owned, heights: watch::Sender::new(0) }
+        Self { env, chain, owned, heights: watch::Sender::new(0) }
     }
 
     /// The latest finalized, durable state, if this node may answer clients.
@@ -164,7 +162,6 @@ impl Life {
 
     /// Gives the previous state, which may take long to free.
     fn replace_state(&self, state: Option<State>, event: Event) -> Option<State> {
-        state.iter().for_each(|state| self.leaps.reach(state.header()));
         let mut owned = self.owned.lock();
         if let Some(params) = state.as_ref().map(State::params) {
             self.env.params.send_if_modified(|known| std::mem::replace(known, *params) != *params);

@@ -343,6 +343,11 @@ impl Node {
         self.0.clock.trouble().map(|trouble| trouble.to_string())
     }
 
+    /// What this validator would take the time to be, while it does not know.
+    pub fn time_guess(&self) -> Option<stepwise_types::api::TimeGuess> {
+        self.0.clock.guess()
+    }
+
     /// What the connections to other validators have carried.
     pub fn traffic(&self) -> Option<&Traffic> {
         self.0.env.host.traffic()

@@ -15,8 +15,11 @@ fn a_pace_report_is_pinned() {
 #[test]
 fn the_other_words_are_pinned_and_cannot_be_taken_for_a_report() {
     let staged = Update::Staged(Staged { steps: 3, rate: 4 });
-    for (word, bytes) in [(Update::Clock(2), b"\0\x02\0\0\0\0\0\0\0"), (staged, b"\x01\x03\0\0\0\x04\0\0\0")]
-    {
+    for (word, bytes) in [
+        (Update::Clock(2), b"\0\x02\0\0\0\0\0\0\0"),
+        (Update::Guess(3), b"\x02\x03\0\0\0\0\0\0\0"),
+        (staged, b"\x01\x03\0\0\0\x04\0\0\0"),
+    ] {
         assert_eq!((word.encode(), Update::decode(bytes)), (bytes.to_vec(), Some(word)));
         assert!(borsh::from_slice::<Report>(bytes).is_err());
     }

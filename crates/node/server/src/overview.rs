@@ -81,6 +81,7 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
     let (voters, leave) = voters::with_verdict(app, &health, &absent, staying);
     let applied_height = health.header.as_ref().map_or(0, |header| header.height);
     let since_last_block_ms = health.since_last_block.map(|time| time.as_millis() as u64);
+    let (clock_trouble, time_guess) = (app.node.clock_trouble(), app.node.time_guess());
     let node = api::NodeStatus {
         abridged: false,
         version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -98,7 +99,12 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
             ) => Condition::Syncing,
             Some(Unavailable::Halted(_)) => Condition::Halted,
         },
-        reason: health.unavailable.as_ref().map(|reason| reason.to_string()),
+        reason: health.unavailable.as_ref().map(|reason| {
+            match (reason, time_guess.and(clock_trouble.clone())) {
+                (Unavailable::Stale | Unavailable::Syncing, Some(lost_time)) => lost_time,
+                _ => reason.to_string(),
+            }
+        }),
         has_met_fork: match &health.unavailable {
             Some(Unavailable::Halted(halt)) => Some(halt.is_fork()),
             _ => None,
@@ -114,7 +120,8 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
         lag_blocks: health.network_height.saturating_sub(applied_height),
         since_last_block_ms,
         is_late: voters::is_late(app, &health),
-        clock_trouble: app.node.clock_trouble(),
+        clock_trouble,
+        time_guess,
         over_budget_blocks: health.over_budget_blocks,
         validators: health.epoch.validators.len(),
         peers: health.voters.len(),

@@ -1,15 +1,15 @@
 //! The steps of `node vouch` and `node release`.
 
-use crate::{Custody, Line, MEMORY_VARIABLE, Saying};
+use crate::{Custody, Line, MEMORY_VARIABLE, Saying, outage::confirm_outage};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use std::time::Duration;
 use stepwise_signer::{Mark, Past, Refusal, Witness, WitnessError};
-use stepwise_types::lag::stale_after;
+use stepwise_types::{api::TimeGuess, lag::stale_after};
 
 /// How long a running node may take to read an operator's word. It looks once a second, and waits some blocks
 /// after its start.
-const PATIENCE: Duration = Duration::from_secs(30);
-const POLL: Duration = Duration::from_millis(50);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const POLL: Duration = Duration::from_millis(50);
 const START: Duration = Duration::from_secs(2);
 
 /// A node that is shown the seal of a block that it voted for holds a word back until it has applied that.
@@ -58,6 +58,15 @@ pub trait Premises {
     /// Why the running node says that a word did not count.
     async fn vouch_refusal(&self) -> Result<Option<String>>;
 
+    /// What the running node would take the time to be, unless it knows. It fails while the node has no state.
+    async fn time_guess(&self) -> Result<Option<TimeGuess>>;
+
+    /// Has the validator take this time, in Unix milliseconds.
+    fn accept_time(&self, time_ms: u64) -> Result<()>;
+
+    /// The answer of a person at the terminal, if there is one.
+    fn ask_operator(&self, question: &str) -> Result<Option<bool>>;
+
     /// The chain's block time.
     async fn block_time(&self) -> Result<Duration>;
 
@@ -68,9 +77,9 @@ pub trait Premises {
     async fn sleep(&self, time: Duration);
 }
 
-/// Gives a running validator an operator's word that its home is its latest.
+/// Gives a running validator an operator's word that its home is its latest, and that the chain has stood for `outage`.
 /// It says whether the witness already held a mark with its last vote, which no word overrules.
-pub async fn vouch(home: &impl Premises, last: LastWitness<'_>) -> Result<bool> {
+pub async fn vouch(home: &impl Premises, last: LastWitness<'_>, outage: Option<Duration>) -> Result<bool> {
     let custody = home.custody()?;
     let mark = custody.read().await?;
     if mark.as_ref().is_some_and(|mark| mark.past == Past::Unused) {
@@ -85,6 +94,7 @@ pub async fn vouch(home: &impl Premises, last: LastWitness<'_>) -> Result<bool> 
         ensure!(had_mark, STOPPED);
         return Ok(true);
     }
+    confirm_outage(home, outage).await?;
     tell_node(home, &custody).await.map(|()| had_mark)
 }
 

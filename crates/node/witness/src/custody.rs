@@ -1,7 +1,7 @@
 //! A validator's witness, as its home's settings name it.
 
 use crate::{
-    Line, Memory, Parts, first, line, machine,
+    Line, Memory, Parts, RemoteClock, first, line, machine,
     remote::Remote,
     slot::{Owner, Slot, Swap, bounds_votes, is_unused, tombstone},
     trail::{Holder, Trail, UNRELEASED, bar_unwitnessed_votes},
@@ -96,6 +96,13 @@ impl Custody {
     /// This machine's memory.
     pub fn memory(&self) -> &Memory {
         &self.local.memory
+    }
+
+    /// The clock that a remote witness keeps for the validator.
+    pub async fn remote_clock(&self) -> Result<Option<RemoteClock>, WitnessError> {
+        let key = self.state.lock().await.remote.as_ref().and_then(|remote| remote.key);
+        let Some((url, key)) = self.parts.witness.as_deref().zip(key) else { return Ok(None) };
+        Ok(Some(RemoteClock::new((self.parts.dial)(url)?, key, self.owner, self.parts.identity.clone())))
     }
 
     /// Whether the settings name another node as the witness.

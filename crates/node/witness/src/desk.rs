@@ -2,8 +2,9 @@
 
 use crate::{
     Custody, Memory, Wards,
+    clock::WardClocks,
     slot::{Owner, Slot},
-    wire::{Answer, Ask, Claim, Keep, Outcome, Reply, Request},
+    wire::{Answer, Ask, Claim, Keep, KeepClock, Outcome, Reply, Request},
 };
 use parking_lot::Mutex;
 use std::{
@@ -11,6 +12,7 @@ use std::{
     fmt::Display,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 use stepwise_signer::Mark;
 use stepwise_types::{
@@ -41,6 +43,7 @@ struct Keeper {
     /// Each mark and its next challenge, by the name of its file. The files only serve the next process, so a folder
     /// that is cleared under this one loses nothing.
     marks: BTreeMap<String, (Option<Mark>, Hash)>,
+    clocks: WardClocks,
 }
 
 fn refusal(cause: Cause, reason: impl Display) -> Problem {
@@ -76,6 +79,11 @@ impl Desk {
 
     /// Answers the body of a request.
     pub fn answer(&self, body: &[u8]) -> Result<Vec<u8>, Problem> {
+        self.answer_at(body, stepwise_host::runtime::since_boot())
+    }
+
+    /// The same on a machine that has run for this long.
+    pub fn answer_at(&self, body: &[u8], since_boot: Duration) -> Result<Vec<u8>, Problem> {
         let request: Request = borsh::from_slice(body).map_err(|error| refusal(Cause::Malformed, error))?;
         let custody =
             || self.custody.as_ref().ok_or_else(|| refusal(Cause::NotFound, "this node is no validator"));
@@ -83,7 +91,12 @@ impl Desk {
             Ask::Keep(keep, signature) if Claim::Keep(&keep).is_signed(&keep.owner.identity, &signature) => {
                 self.keep(&keep)?
             }
-            Ask::Keep(..) => {
+            Ask::KeepClock(ask, signature)
+                if Claim::KeepClock(&ask).is_signed(&ask.owner.identity, &signature) =>
+            {
+                self.keep_clock(&ask, since_boot)?
+            }
+            Ask::Keep(..) | Ask::KeepClock(..) => {
                 return Err(refusal(Cause::BadSignature, "the mark's owner did not sign the request"));
             }
             Ask::Greet => custody()?.greeting(),
@@ -101,17 +114,20 @@ impl Desk {
         Ok(encode(&Reply::new(body, answer, &key)))
     }
 
-    fn keep(&self, keep: &Keep) -> Result<(Answer, SecretKey), Problem> {
-        let mut keeper = self.keeper.lock();
-        let keeper = match &mut *keeper {
+    /// The keeper, and its name for this validator's mark, if it serves the validator.
+    fn keeper_for<'a>(
+        &self,
+        keeper: &'a mut Option<Keeper>,
+        owner @ Owner { chain_id, identity }: Owner,
+    ) -> Result<(&'a mut Keeper, String), Problem> {
+        let keeper = match keeper {
             Some(keeper) => keeper,
             closed => closed.insert(self.open()?),
         };
-        let name = format!("{}{}", keeper.prefix, keep.owner);
-        let (wards, Owner { chain_id, identity }) = (Wards::of(&self.home), keep.owner);
+        let name = format!("{}{owner}", keeper.prefix);
         // 0.7.0 kept no record of its wards but their marks.
         if !(keeper.marks.contains_key(&name)
-            || wards.has(keep.owner)
+            || Wards::of(&self.home).has(owner)
             || (self.is_validator)(chain_id, identity))
         {
             return Err(refusal(
@@ -122,6 +138,18 @@ impl Desk {
                 ),
             ));
         }
+        Ok((keeper, name))
+    }
+
+    fn keep_clock(&self, ask: &KeepClock, since_boot: Duration) -> Result<(Answer, SecretKey), Problem> {
+        let mut keeper = self.keeper.lock();
+        let (keeper, name) = self.keeper_for(&mut keeper, ask.owner)?;
+        Ok((keeper.clocks.answer(&self.memory, name, ask, since_boot.as_millis() as u64), keeper.key.clone()))
+    }
+
+    fn keep(&self, keep: &Keep) -> Result<(Answer, SecretKey), Problem> {
+        let mut keeper = self.keeper.lock();
+        let (keeper, name) = self.keeper_for(&mut keeper, keep.owner)?;
         let (held, mut challenge) =
             keeper.marks.get(&name).cloned().unwrap_or((None, keeper.first_challenge));
         let outcome = match &keep.swap {
@@ -131,7 +159,7 @@ impl Desk {
             Some(swap) if held.is_some() && !swap.fits(&held) => Outcome::Conflict,
             Some(swap) => {
                 if challenge == keeper.first_challenge {
-                    wards.note_served(keep.owner).map_err(failure)?;
+                    Wards::of(&self.home).note_served(keep.owner).map_err(failure)?;
                 }
                 if let Err(error) = self.slot(&name).put(swap.new.as_ref())
                     && !matches!(self.memory.path().try_exists(), Ok(false))
@@ -159,6 +187,6 @@ impl Desk {
         let load = |name: String| self.slot(&name).read().map(|mark| (name, (mark, first_challenge)));
         let marks = names.filter(|name| name.starts_with(&prefix) && !name.contains('.')).map(load);
         let marks = marks.collect::<Result<_, _>>().map_err(failure)?;
-        Ok(Keeper { key, prefix, first_challenge, marks })
+        Ok(Keeper { key, prefix, first_challenge, marks, clocks: WardClocks::default() })
     }
 }

@@ -31,6 +31,13 @@ pub fn over_http(url: &str) -> Result<Box<dyn Line>, WitnessError> {
     Ok(Box::new(Client::new(url).map_err(unusable)?.with_timeout(TIMEOUT)))
 }
 
+/// What a line gives if the node at `url` does not know the kind of request.
+pub fn unreadable(url: &str) -> WitnessError {
+    unusable(format_args!(
+        "{url} cannot read the request, so it runs an earlier release. Restart it with this one"
+    ))
+}
+
 impl Line for Client {
     fn url(&self) -> &str {
         self.url()
@@ -42,10 +49,7 @@ impl Line for Client {
 
     fn post(&self, body: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>, WitnessError>> {
         let explain = |error: stepwise_client::Error| match error.is(Cause::Malformed) {
-            true => unusable(format_args!(
-                "{} cannot read the request, so it runs an earlier release. Restart it with this one",
-                self.url()
-            )),
+            true => unreadable(self.url()),
             false => unusable(error),
         };
         Box::pin(async move { self.witness(body).await.map(Vec::from).map_err(explain) })

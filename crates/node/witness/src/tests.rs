@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use std::{fs, os::unix::fs::PermissionsExt, path::Path, sync::Arc, time::Duration};
 use stepwise_client::Client;
 use stepwise_home::{Config, Home, Site};
+use stepwise_host::{ClockReply, WitnessClock};
 use stepwise_signer::{Mark, Signer, Trouble, Witness};
 use stepwise_types::{Genesis, Hash, Params, PublicKey, SecretKey};
 use tempfile::{TempDir, tempdir, tempdir_in};
@@ -671,4 +672,37 @@ async fn a_word_for_a_node_that_cannot_read_it_names_the_remedy() {
     let (machine, api) = (Machine::new(), listen(post(refuse)).await);
     let error = machine.run(&machine.found()).tell(Saying::Released, &api).await.unwrap_err();
     assert!(error.to_string().contains("Restart it with this one"), "{error}");
+}
+
+fn offset_in(reply: ClockReply) -> Option<i64> {
+    let ClockReply::Kept { offset_ms, .. } = reply else { panic!("{reply:?}") };
+    offset_ms
+}
+
+#[tokio::test]
+async fn a_witness_keeps_a_clock_through_a_restart_and_takes_no_replayed_or_late_one() {
+    let (machine, other, folder) = (Machine::new(), Machine::new(), TempDir::new().unwrap());
+    let (client, address) = serve(other.desk(&folder)).await;
+    let custody = machine.run(&witnessed(machine.found(), &client, &folder));
+    let mut clock = custody.remote_clock().await.unwrap().unwrap();
+    assert_eq!(offset_in(clock.ask(Some(5)).await), None, "it had no challenge");
+    assert_eq!(offset_in(clock.ask(Some(6)).await), Some(6));
+    let (request, reply) = address.lock().seen.last().cloned().unwrap();
+    assert_eq!(offset_in(clock.ask(Some(7)).await), Some(7));
+    client.witness(request.to_vec()).await.unwrap();
+    address.lock().forged = Some(reply);
+    assert_eq!(clock.ask(None).await, ClockReply::Silent);
+    address.lock().desk = other.desk(&folder);
+    assert_eq!(offset_in(clock.ask(Some(8)).await), Some(7));
+    other.memory().forget(&key_of(&folder)).unwrap();
+    address.lock().desk = other.desk(&folder);
+    assert_eq!(offset_in(clock.ask(Some(9)).await), None, "that was measured before the reboot");
+}
+
+#[tokio::test]
+async fn only_its_witness_tells_a_validator_the_time() {
+    let (machine, folders) = (Machine::new(), [(); 2].map(|()| TempDir::new().unwrap()));
+    let (client, _) = serve(machine.desk(&folders[0])).await;
+    let custody = machine.run(&witnessed(machine.found(), &client, &folders[1]));
+    assert_eq!(custody.remote_clock().await.unwrap().unwrap().ask(None).await, ClockReply::Silent);
 }

@@ -28,6 +28,17 @@ pub enum Ask {
     Found(Deed),
     /// An operator gives a word to one run, with the validator's signature of [`Claim::Word`].
     Tell { saying: Saying, nonce: Hash, signature: Signature },
+    /// A validator reads the clock that its witness keeps for it, or sets it. 0.8.0 cannot read this.
+    KeepClock(KeepClock, Signature),
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct KeepClock {
+    pub owner: Owner,
+    /// From the witness's last reply about the clock. A read needs none.
+    pub challenge: Hash,
+    /// What the validator's clock is ahead of the time since the witness's boot.
+    pub offset_ms: Option<i64>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -62,6 +73,8 @@ pub enum Answer {
     Kept { outcome: Outcome, challenge: Hash, is_peer: bool },
     /// Signed by the validator itself. `run` is drawn when its process starts.
     Validator { chain_id: Hash, run: Hash, lacks_mark: bool },
+    /// The validator's clock shows `since_boot_ms` plus `offset_ms`.
+    Clock { since_boot_ms: u64, offset_ms: Option<i64>, challenge: Hash },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -81,6 +94,7 @@ pub enum Claim<'a> {
     Notary(PublicKey),
     Unused { owner: Owner, run: Hash },
     Word { saying: Saying, run: Hash, nonce: Hash },
+    KeepClock(&'a KeepClock),
 }
 
 impl Claim<'_> {

@@ -58,8 +58,6 @@ pub struct Offer {
     pub parent: Hash,
     /// The stamp.
     pub time_ms: u64,
-    /// Whether the block runs the scheduled calls that are due by then.
-    pub runs_due: bool,
     /// Governance messages.
     pub governance: Vec<Message>,
     /// Transactions in order, with their signatures checked.

@@ -224,7 +224,7 @@ impl Ahead {
 
     fn build(mut self, offer: Offer, orders: Orders, machine: &dyn Machine) -> Result<Outcome, Fault> {
         self.drop_spoiled(machine);
-        let Offer { time_ms, runs_due, governance, mut transactions, late, .. } = offer;
+        let Offer { time_ms, governance, mut transactions, late, .. } = offer;
         let most = u64::from(orders.plan.transactions.max(orders.plan.room));
         let late = late.filter(|_| size::in_calls(&transactions) <= orders.plan.transactions.into());
         size::truncate(&mut transactions, orders.plan.transactions.into());
@@ -239,7 +239,7 @@ impl Ahead {
             time_used: &|| (machine.now().saturating_sub(start).as_nanos() * 1000 / due_ns) as u64,
         };
         let limits = |has_due: bool| {
-            (&in_time as &(dyn Fn() -> bool + Sync), orders.write_limit, (runs_due && has_due).then_some(due))
+            (&in_time as &(dyn Fn() -> bool + Sync), orders.write_limit, has_due.then_some(due))
         };
         let whole = self.draft.propose_with_late(
             steps,

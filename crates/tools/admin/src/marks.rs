@@ -2,14 +2,18 @@
 
 use crate::{may_stop::own_node, processes::local_client};
 use anyhow::{Context, Result};
-use std::time::{Duration, Instant};
+use std::{
+    io::{self, IsTerminal},
+    time::{Duration, Instant, UNIX_EPOCH},
+};
 use stepwise_client::Nodes;
 use stepwise_consensus::check_word;
 use stepwise_home::{Home, Lock, running_pid};
 use stepwise_host::{Host, HostConfig};
 use stepwise_signer::{Mark, Past, Refusal, Witness, WitnessError};
+use stepwise_types::api::TimeGuess;
 use stepwise_witness::{
-    Custody, Line,
+    ClockFiles, Custody, Line,
     commands::{self, Premises},
 };
 use tokio::task::spawn_blocking;
@@ -44,9 +48,14 @@ pub async fn has_mark(home: &Home) -> Result<bool> {
     Ok(Custody::open(home)?.read().await?.is_some_and(|mark| mark.past != Past::Unknown))
 }
 
-/// Runs [`commands::vouch`].
+/// Runs [`commands::vouch`] for a program, which is asked nothing.
 pub async fn vouch(home: &Home, last: &LastWitness) -> Result<bool> {
-    commands::vouch(&Visit::to(home), last.said()).await
+    commands::vouch(&Visit::to(home), last.said(), None).await
+}
+
+/// The same for an operator, who is asked about the outage at a terminal unless they have given its length.
+pub async fn vouch_in_person(home: &Home, last: &LastWitness, outage: Option<Duration>) -> Result<bool> {
+    commands::vouch(&Visit { may_ask: true, ..Visit::to(home) }, last.said(), outage).await
 }
 
 /// Runs [`commands::check_record`].
@@ -64,11 +73,13 @@ pub async fn release(home: &Home, last: &LastWitness) -> Result<Option<String>> 
 struct Visit<'a> {
     home: &'a Home,
     start: Instant,
+    /// Whether a question may go to the terminal.
+    may_ask: bool,
 }
 
 impl<'a> Visit<'a> {
     fn to(home: &'a Home) -> Self {
-        Self { home, start: Instant::now() }
+        Self { home, start: Instant::now(), may_ask: false }
     }
 }
 
@@ -107,6 +118,25 @@ impl Premises for Visit<'_> {
 
     async fn vouch_refusal(&self) -> Result<Option<String>> {
         Ok(own_node(self.home, &local_client(self.home)?).await?.vouch_refusal)
+    }
+
+    async fn time_guess(&self) -> Result<Option<TimeGuess>> {
+        let node = own_node(self.home, &local_client(self.home)?).await?;
+        node.applied_time_ms.map(|_| node.time_guess).context("the node has not opened its data")
+    }
+
+    fn accept_time(&self, time_ms: u64) -> Result<()> {
+        Ok(ClockFiles::of(self.home)?.accept(UNIX_EPOCH + Duration::from_millis(time_ms))?)
+    }
+
+    fn ask_operator(&self, question: &str) -> Result<Option<bool>> {
+        if !(self.may_ask && io::stdin().is_terminal() && io::stderr().is_terminal()) {
+            return Ok(None);
+        }
+        eprint!("{question} [y/N] ");
+        let mut answer = String::new();
+        io::stdin().read_line(&mut answer)?;
+        Ok(Some(matches!(answer.trim(), "y" | "Y" | "yes")))
     }
 
     async fn block_time(&self) -> Result<Duration> {

@@ -164,10 +164,12 @@ async fn role(host: &Host, home: &Home, custody: Option<Arc<Custody>>) -> anyhow
         config.address.as_deref(),
     )
     .await?;
+    let witness_clock = custody.remote_clock().await?.map(|clock| Box::new(clock) as _);
     let network = network.with_witness(custody);
     let clock_memory = Arc::new(stepwise_witness::ClockFiles::of(home)?);
     Ok(Role::Validator(Box::new(Validator {
         clock_memory,
+        witness_clock,
         keys,
         network,
         links,

@@ -3,6 +3,7 @@
 //! Answers may gain fields, so readers ignore those they do not know.
 
 mod checkpoint;
+mod clock;
 mod excerpt;
 mod feed;
 mod final_call;
@@ -22,6 +23,7 @@ mod upgrade;
 mod verdict;
 
 pub use checkpoint::*;
+pub use clock::*;
 pub use excerpt::*;
 pub use feed::*;
 pub use final_call::*;

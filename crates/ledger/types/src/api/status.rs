@@ -223,6 +223,9 @@ pub struct NodeStatus {
     pub is_late: bool,
     /// What is wrong with its clock, its peers' or the blocks' stamps.
     pub clock_trouble: Option<String>,
+    /// Set while a validator that has booted does not know the time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_guess: Option<super::TimeGuess>,
     /// The blocks that took it longer than the budget since it started, apart from catching up.
     pub over_budget_blocks: u64,
     /// The network's validators.

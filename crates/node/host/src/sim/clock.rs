@@ -1,19 +1,19 @@
 //! A simulated machine's memory of its steady clock.
 
-use crate::{ClockMemory, ClockSetting};
+use crate::ClockMemory;
 use parking_lot::Mutex;
 
 /// See [`super::Machine::clock_memory`].
 #[derive(Default)]
 pub struct KeptClock {
-    setting: Mutex<Option<ClockSetting>>,
+    offset_ms: Mutex<Option<i64>>,
     accepted_offset_ms: Mutex<Option<i64>>,
 }
 
 impl KeptClock {
     /// Does what a reboot does.
     pub fn forget(&self) {
-        self.setting.lock().take();
+        self.offset_ms.lock().take();
     }
 
     /// Does what `stepwise node accept-clock` does.
@@ -23,12 +23,12 @@ impl KeptClock {
 }
 
 impl ClockMemory for KeptClock {
-    fn setting(&self) -> Option<ClockSetting> {
-        *self.setting.lock()
+    fn offset_ms(&self) -> Option<i64> {
+        *self.offset_ms.lock()
     }
 
-    fn keep(&self, setting: ClockSetting) {
-        *self.setting.lock() = Some(setting);
+    fn keep(&self, offset_ms: i64) {
+        *self.offset_ms.lock() = Some(offset_ms);
     }
 
     fn take_acceptance(&self) -> Option<i64> {

@@ -1,26 +1,37 @@
 //! What time it is, for a node whose wall clock may be wrong, and whose peers' may be too.
 //!
+//! **A wall clock that has booted sets no stamp by itself.** A validator gets its steady clock from its machine's memory,
+//! its witness, more than f peers or its operator. Until then it neither leads nor votes for a block, and shows its
+//! wall clock only as a guess. `TimeGuess::is_evident` has the one case in which guesses are enough.
+//!
 //! Validators show each other their steady clocks. A stamp moves by more than the block time only where a quorum's
-//! clocks agree, and otherwise the chain goes on by monotonic clocks. `docs/internals/consensus.md` has the rules.
+//! clocks agree, and otherwise the chain goes on by monotonic clocks.
 
-mod leaps;
 mod rules;
 mod steady;
 #[cfg(test)]
 mod tests;
-
-pub use leaps::Leaps;
+mod witness;
 
 use crate::{env::Env, life::Life, voting::Voting};
 use parking_lot::Mutex;
-use rules::{Clocks, Reading, Trouble};
-use std::{collections::BTreeMap, convert::Infallible, mem::discriminant, sync::Arc, time::Duration};
+use rules::{Clocks, Reading, Shown, Trouble};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    mem::discriminant,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use steady::{Dials, Steady};
 use stepwise_consensus::{Committee, Link};
-use stepwise_host::{ClockMemory, ClockSetting};
+use stepwise_host::ClockMemory;
 use stepwise_lifecycle::Anchor;
 use stepwise_producer::pace::Update;
-use stepwise_types::{Header, PublicKey, faults, lag::stale_after};
+use stepwise_types::{Header, PublicKey, api::TimeGuess, faults, lag::stale_after};
 
 /// A steady clock that has jumped by this much is shown again at once.
 const JUMP_MS: u64 = 100;
@@ -33,10 +44,13 @@ pub struct Clock {
     env: Arc<Env>,
     life: Arc<Life>,
     voting: Arc<Voting>,
-    pub leaps: Arc<Leaps>,
     clocks: Mutex<Clocks>,
-    /// Only a validator has one.
+    /// Only a validator that knows the time has one.
     steady: Mutex<Option<Steady>>,
+    /// Whether any remote witness has said what it holds.
+    has_asked_witness: AtomicBool,
+    /// Whether this process has heard a quorum's steady clocks, its own among them.
+    has_heard_quorum: AtomicBool,
     /// The stamp that a vote last waited for, and until when that is worth saying.
     wait: Mutex<Option<(Trouble, Duration)>>,
     /// Only a validator has one.
@@ -44,14 +58,15 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn new(env: Arc<Env>, life: Arc<Life>, voting: Arc<Voting>, leaps: Arc<Leaps>) -> Self {
+    pub fn new(env: Arc<Env>, life: Arc<Life>, voting: Arc<Voting>) -> Self {
         Self {
             clocks: Mutex::new(Clocks::new(env.genesis.validators.len(), env.block_time())),
             env,
             life,
             voting,
-            leaps,
             steady: Mutex::default(),
+            has_asked_witness: AtomicBool::default(),
+            has_heard_quorum: AtomicBool::default(),
             wait: Mutex::default(),
             committee: Mutex::default(),
         }
@@ -76,40 +91,84 @@ impl Clock {
             let (chain, age) = (latest.at(self.env.host.elapsed()), stale_after(self.env.block_time()));
             return Trouble::of_follower(self.dials().wall, chain, age);
         }
-        wait.map(|(trouble, _)| trouble)
-            .or_else(|| self.read(latest?.time_ms).trouble(self.dials().wall))
-            .or_else(|| (!self.leaps.trusts(latest?.time_ms)).then_some(Trouble::Leap))
+        if let Some(guess) = self.guess() {
+            return (self.is_left_to_guess() && !guess.is_evident()).then_some(Trouble::Lost(guess));
+        }
+        wait.map(|(trouble, _)| trouble).or_else(|| self.read(latest?.time_ms).trouble(self.dials().wall))
+    }
+
+    /// The wall clock of a validator that has a state and does not know the time.
+    pub fn guess(&self) -> Option<TimeGuess> {
+        let last = self.life.anchor().filter(|_| self.env.identity.is_some() && self.steady().is_none())?;
+        Some(self.clocks.lock().guess(self.seen_now(self.dials().wall), last.time_ms))
+    }
+
+    /// Whether the validator could vote, and so has heard from all who might have told it the time.
+    fn is_left_to_guess(&self) -> bool {
+        self.has_asked_witness.load(Relaxed)
+            && self.voting.is_dependable()
+            && self.life.status().is_caught_up()
+    }
+
+    fn steady(&self) -> Option<Steady> {
+        *self.steady.lock()
     }
 
     fn dials(&self) -> Dials {
         Dials { wall: self.env.host.now_ms(), since_boot: self.env.host.since_boot().as_millis() as u64 }
     }
 
-    /// A validator's steady clock, or a follower's wall clock.
+    /// The steady clock, or else the wall clock.
     pub fn now_ms(&self) -> u64 {
-        let dials = self.dials();
-        self.steady.lock().as_ref().map_or(dials.wall, |steady| steady.read(dials))
+        self.own().clock.time_ms
     }
 
-    /// Brings the steady clock up to date, and gives what the machine should remember.
-    fn adjust(&self, accepted_offset_ms: Option<i64>, is_new_block: bool) -> Option<ClockSetting> {
-        let reading = self.read(self.final_ms());
-        let (dials, slack_ms) = (self.dials(), self.clocks.lock().slack_ms());
+    fn own(&self) -> Shown {
+        let (steady, dials) = (self.steady(), self.dials());
+        Shown {
+            clock: self.seen_now(steady.map_or(dials.wall, |it| it.read(dials))),
+            is_steady: steady.is_some(),
+        }
+    }
+
+    /// Goes on from the steady clock of this machine's last process.
+    pub fn recall(&self, memory: &dyn ClockMemory) {
+        *self.steady.lock() =
+            memory.offset_ms().map(|offset_ms| Steady::with_offset(offset_ms, self.dials()));
+    }
+
+    /// Brings the steady clock up to date, or starts it if the time can be known.
+    fn adjust(&self, accepted_offset_ms: Option<i64>) -> Option<Steady> {
+        let (reading, dials) = (self.read(self.final_ms()), self.dials());
+        let slack_ms = self.clocks.lock().slack_ms();
+        let to_take = self.steady().is_none().then(|| self.time_to_take(dials)).flatten();
         let mut steady = self.steady.lock();
-        let steady = steady.as_mut()?;
-        steady.slew(dials);
-        let before_ms = steady.read(dials);
-        match accepted_offset_ms {
-            Some(offset_ms) => steady.accept(offset_ms),
-            None => steady.adjust(dials, &reading, is_new_block, slack_ms),
+        if let Some(offset_ms) = accepted_offset_ms {
+            tracing::info!("took the time from its operator");
+            *steady = Some(Steady::with_offset(offset_ms, dials));
+        } else if let Some(steady) = &mut *steady {
+            steady.slew(dials);
+            if let Some(agreed) = reading.agreed() {
+                steady.compare(dials, agreed, slack_ms);
+                self.has_heard_quorum.store(true, Relaxed);
+            }
+        } else if let Some(time) = to_take {
+            tracing::info!("took the time from the validators' clocks");
+            *steady = Some(Steady::at(time, dials));
         }
-        if accepted_offset_ms.is_some() {
-            self.leaps.accept(steady.read(dials));
-        } else {
-            self.leaps.jump(steady.read(dials).saturating_sub(before_ms));
+        *steady
+    }
+
+    fn time_to_take(&self, dials: Dials) -> Option<u64> {
+        let last_block_ms = self.is_left_to_guess().then(|| self.final_ms());
+        self.clocks.lock().time_to_take(self.seen_now(dials.wall), last_block_ms)
+    }
+
+    /// Waits until this validator can stamp a block.
+    pub async fn await_time(&self) {
+        while !self.has_heard_quorum.load(Relaxed) {
+            self.env.host.sleep(self.env.tick()).await;
         }
-        self.leaps.tick(steady.read(dials), steady.is_confirmed(), reading.now());
-        steady.setting()
     }
 
     fn final_ms(&self) -> u64 {
@@ -136,9 +195,9 @@ impl Clock {
 
     /// Reads the clocks for a child of the block with this stamp.
     pub fn read(&self, parent_ms: u64) -> Reading {
-        let mut clocks = self.clocks.lock();
+        let (own, mut clocks) = (self.own(), self.clocks.lock());
         clocks.set_block_time(self.env.block_time());
-        clocks.read(self.seen_now(self.now_ms()), parent_ms)
+        clocks.read(own, parent_ms)
     }
 
     /// Starts the block time that must pass after a block with this stamp, once `wait` is over.
@@ -146,8 +205,8 @@ impl Clock {
         self.clocks.lock().accept(Anchor { time_ms, seen: self.env.host.elapsed() + wait });
     }
 
-    pub fn hear(&self, peer: PublicKey, time_ms: u64) {
-        self.clocks.lock().hear(peer, self.seen_now(time_ms));
+    pub fn hear(&self, peer: PublicKey, time_ms: u64, is_steady: bool) {
+        self.clocks.lock().hear(peer, Shown { clock: self.seen_now(time_ms), is_steady });
     }
 
     fn seen_now(&self, time_ms: u64) -> Anchor {
@@ -193,30 +252,22 @@ impl Clock {
     /// Runs the steady clock, and shows it to each peer: when that connects, when the clock jumps, and once a period.
     /// It also logs each new kind of trouble.
     pub async fn show(&self, link: &Link, memory: &dyn ClockMemory) -> Infallible {
-        let mut kept = memory.setting();
-        *self.steady.lock() = Some(Steady::start(kept, self.dials()));
-        if kept.is_some_and(|setting| setting.is_confirmed) {
-            self.leaps.recall(self.now_ms());
-        }
-        let (mut shown, mut logged) = (BTreeMap::<PublicKey, Anchor>::new(), None);
-        // A node serves once it has all that was final at its start, so any later block is new.
-        let mut first_served = None;
+        let (mut shown, mut logged, mut kept) = (BTreeMap::<PublicKey, Shown>::new(), None, None);
         loop {
-            first_served = first_served.or_else(|| Some(self.life.serving().ok()?.height()));
-            let is_new_block = first_served.is_some_and(|height| height < self.life.height());
-            if let Some(setting) = self.adjust(memory.take_acceptance(), is_new_block)
-                && kept.replace(setting) != Some(setting)
+            if let Some(Steady { offset_ms, .. }) = self.adjust(memory.take_acceptance())
+                && kept.replace(offset_ms) != Some(offset_ms)
             {
-                memory.keep(setting);
+                memory.keep(offset_ms);
             }
-            let (own, peers) = (self.seen_now(self.now_ms()), link.peers());
-            let period = self.clocks.lock().period();
-            shown.retain(|peer, clock| {
-                let is_true = clock.at(own.seen).abs_diff(own.time_ms) < JUMP_MS;
-                is_true && own.seen < clock.seen + period && peers.binary_search(peer).is_ok()
+            let (own, peers) = (self.own(), link.peers());
+            let (Anchor { time_ms, seen: now }, period) = (own.clock, self.clocks.lock().period());
+            shown.retain(|peer, Shown { clock, is_steady }| {
+                let is_true = clock.at(now).abs_diff(time_ms) < JUMP_MS && *is_steady == own.is_steady;
+                is_true && now < clock.seen + period && peers.binary_search(peer).is_ok()
             });
+            let update = if own.is_steady { Update::Clock(time_ms) } else { Update::Guess(time_ms) };
             for peer in peers {
-                if !shown.contains_key(&peer) && link.send(peer, Update::Clock(own.time_ms).encode().into()) {
+                if !shown.contains_key(&peer) && link.send(peer, update.encode().into()) {
                     shown.insert(peer, own);
                 }
             }

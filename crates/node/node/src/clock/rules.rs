@@ -2,10 +2,10 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 use stepwise_lifecycle::Anchor;
-use stepwise_types::{PublicKey, faults, quorum};
+use stepwise_types::{PublicKey, api::TimeGuess, faults, quorum};
 
 /// A clock may be this far ahead of its peers', whose readings took time to come.
 const TOLERANCE_MS: u64 = 250;
@@ -22,20 +22,28 @@ const FRESH_PERIODS: u32 = 4;
 /// The accepted stamps that are remembered.
 const PARENTS: usize = 16;
 
+/// A validator's steady clock, or its wall clock while it has none.
+#[derive(Clone, Copy, Debug)]
+pub struct Shown {
+    pub clock: Anchor,
+    pub is_steady: bool,
+}
+
 /// The other validators' clocks, and the stamps that this node has accepted.
 pub struct Clocks {
     validators: usize,
     block_time: Duration,
-    peers: BTreeMap<PublicKey, Anchor>,
+    peers: BTreeMap<PublicKey, Shown>,
     parents: VecDeque<Anchor>,
 }
 
 /// What the clocks say at one instant, in Unix milliseconds.
 #[derive(Clone, Debug)]
 pub struct Reading {
-    /// This validator's steady clock.
+    /// This validator's clock.
     own: u64,
-    /// The clocks that are heard, with its own, in order.
+    is_steady: bool,
+    /// The steady clocks that are heard, its own among them, in order.
     heard: Vec<u64>,
     validators: usize,
     /// The latest time that a quorum's clocks have reached, and the earliest that a quorum's have not passed.
@@ -73,7 +81,7 @@ impl Clocks {
         NOTICED_MS + self.period().as_millis() as u64
     }
 
-    pub fn hear(&mut self, peer: PublicKey, clock: Anchor) {
+    pub fn hear(&mut self, peer: PublicKey, clock: Shown) {
         self.peers.insert(peer, clock);
     }
 
@@ -86,15 +94,59 @@ impl Clocks {
         })
     }
 
+    /// The peers that have been heard lately.
+    fn fresh(&self, now: Duration) -> impl Iterator<Item = Shown> {
+        let lifetime = self.period() * FRESH_PERIODS;
+        self.peers.values().copied().filter(move |it| now.saturating_sub(it.clock.seen) <= lifetime)
+    }
+
+    /// What the steady ones among those and `own` show, in order.
+    fn steady_times(&self, own: Shown) -> Vec<u64> {
+        let now = own.clock.seen;
+        let mut times =
+            Vec::from_iter(self.fresh(now).chain([own]).filter(|it| it.is_steady).map(|it| it.clock.at(now)));
+        times.sort_unstable();
+        times
+    }
+
+    /// The time from which a validator may start its steady clock: its peers', or else its `wall` clock's, if that is
+    /// evident. `last_block_ms` is given once nobody else can tell it the time.
+    pub fn time_to_take(&self, wall: Anchor, last_block_ms: Option<u64>) -> Option<u64> {
+        let is_evident = last_block_ms.is_some_and(|last_ms| self.guess(wall, last_ms).is_evident());
+        self.time_of_peers(wall).or(is_evident.then_some(wall.time_ms))
+    }
+
+    /// The time on which more than f peers' steady clocks agree, so that one of them is right. Between the closest such
+    /// clocks, it is the nearest to this machine's `wall` clock.
+    fn time_of_peers(&self, wall: Anchor) -> Option<u64> {
+        let (times, wrong) =
+            (self.steady_times(Shown { clock: wall, is_steady: false }), faults(self.validators));
+        let groups = times.windows(wrong + 1).map(|group| (group[0], group[wrong]));
+        let (first, last) = groups.min_by_key(|(first, last)| last - first)?;
+        (last - first <= self.slack_ms()).then(|| wall.time_ms.clamp(first, last))
+    }
+
+    /// Compares this machine's `wall` clock with the peers' clocks, steady or not.
+    pub fn guess(&self, wall: Anchor, last_block_ms: u64) -> TimeGuess {
+        let is_near = |peer: &Shown| peer.clock.at(wall.seen).abs_diff(wall.time_ms) <= self.slack_ms();
+        let (near, far): (Vec<_>, Vec<_>) = self.fresh(wall.seen).partition(is_near);
+        TimeGuess {
+            time_ms: wall.time_ms,
+            last_block_ms,
+            agreeing: near.len() + 1,
+            is_backed: near.iter().any(|peer| peer.is_steady),
+            disagreeing: far.len(),
+            validators: self.validators,
+        }
+    }
+
     /// Reads the clocks for a child of the block stamped `parent`. `own` is this machine's clock, now.
-    pub fn read(&mut self, own: Anchor, parent: u64) -> Reading {
-        let (now, lifetime) = (own.seen, self.period() * FRESH_PERIODS);
-        let fresh = self.peers.values().filter(|clock| now.saturating_sub(clock.seen) <= lifetime);
-        let mut heard: Vec<u64> = fresh.chain([&own]).map(|clock| clock.at(now)).collect();
-        heard.sort_unstable();
+    pub fn read(&mut self, own: Shown, parent: u64) -> Reading {
+        let (now, heard) = (own.clock.seen, self.steady_times(own));
         let carried = self.accept(Anchor { time_ms: parent, seen: now }).at(now);
         Reading {
-            own: own.time_ms,
+            own: own.clock.time_ms,
+            is_steady: own.is_steady,
             agreed: agree(&heard, self.validators, carried),
             heard,
             validators: self.validators,
@@ -129,7 +181,7 @@ impl Reading {
             Some(_) => self.slot().max(self.shared()),
             // The genesis has no time.
             None if self.parent == 0 => self.slot().max(self.own),
-            None => self.slot(),
+            None => self.slot().max(self.own.min(self.carried)),
         }
     }
 
@@ -140,6 +192,9 @@ impl Reading {
 
     /// The time left until a voter accepts a stamp, or nothing if waiting will not help.
     pub fn until_accepted(&self, stamp: u64) -> Option<Duration> {
+        if !self.is_steady {
+            return None;
+        }
         if stamp >= self.parent {
             return Some(Duration::from_millis(stamp.saturating_sub(self.latest().max(self.carried))));
         }
@@ -152,20 +207,6 @@ impl Reading {
     /// The chain's time, moved as far as a quorum's clocks demand, if a quorum is heard.
     pub fn agreed(&self) -> Option<u64> {
         self.agreed.map(|(reached, unpassed)| self.carried.clamp(reached, unpassed))
-    }
-
-    /// Whether a quorum's clocks show the parent's time. No silent one counts.
-    pub fn is_confirmed(&self, slack_ms: u64) -> bool {
-        self.near(self.parent, slack_ms + self.block_ms) >= quorum(self.validators)
-    }
-
-    /// Whether a quorum's clocks show other times than this one.
-    pub fn contradicts(&self, time: u64, slack_ms: u64) -> bool {
-        self.heard.len() - self.near(time, slack_ms) >= quorum(self.validators)
-    }
-
-    fn near(&self, time: u64, slack_ms: u64) -> usize {
-        self.heard.iter().filter(|clock| clock.abs_diff(time) <= slack_ms).count()
     }
 
     /// A time by which to judge a stamp's age, since no stamp affects it. It is right with up to f wrong clocks.
@@ -219,9 +260,11 @@ pub enum Trouble {
     #[error("this machine's clock and the blocks' stamps are {} apart", humantime::format_duration(*.0))]
     Apart(Duration),
     #[error(
-        "the stamps have leapt ahead, so this validator starts no scheduled calls until `node accept-clock` confirms the time"
+        "this validator makes no block, since no steady clock outlasted the outage. Its wall clock says {}, and {} of {} \
+         validators' clocks agree. Correct the wrong ones. If this one is right, run `stepwise node accept-clock`",
+        humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(.0.time_ms)), .0.agreeing, .0.validators
     )]
-    Leap,
+    Lost(TimeGuess),
 }
 
 impl Trouble {
@@ -257,7 +300,10 @@ mod tests {
     /// One of four validators, a block time after its parent. The first offset is its own clock's.
     fn reading(parent_offset: i64, offsets: &[i64]) -> Reading {
         let (mut clocks, now) = (Clocks::new(4, Duration::from_millis(BLOCK)), Duration::from_millis(BLOCK));
-        let clock = |offset| Anchor { time_ms: NOW.saturating_add_signed(offset), seen: now };
+        let clock = |offset| Shown {
+            clock: Anchor { time_ms: NOW.saturating_add_signed(offset), seen: now },
+            is_steady: true,
+        };
         for (peer, &offset) in (0..).zip(&offsets[1..]) {
             clocks.hear(PublicKey([peer; 32]), clock(offset));
         }

@@ -1,7 +1,7 @@
 //! The rules and the steady clocks together, for every mix of wrong clocks and silences among 4 and 7 validators.
 
 use super::{
-    rules::{Clocks, Reading},
+    rules::{Clocks, Reading, Shown},
     steady::{Dials, Steady},
 };
 use std::time::Duration;
@@ -50,22 +50,42 @@ struct Network {
     /// The last stamp, and when it was accepted.
     last: Anchor,
     wall_errors: Vec<i64>,
-    steady: Vec<Steady>,
+    steady: Vec<Option<Steady>>,
 }
 
 impl Network {
-    /// All boot after an outage.
+    /// All boot after an outage that no steady clock outlasted.
     fn boot(errors: &[i64], outage_ms: u64) -> Self {
         let now = 1_800_000_000_000;
         let last = Anchor { time_ms: now - outage_ms, seen: Duration::from_millis(now) };
-        let mut network = Self { now, last, wall_errors: errors.to_vec(), steady: Vec::new() };
-        network.steady = (0..errors.len()).map(|index| Steady::start(None, network.dials(index))).collect();
+        Self { now, last, wall_errors: errors.to_vec(), steady: vec![None; errors.len()] }
+    }
+
+    /// The same, and every operator accepts their wall clock, right or wrong.
+    fn accepted(errors: &[i64], outage_ms: u64) -> Self {
+        let mut network = Self::boot(errors, outage_ms);
+        (0..errors.len()).for_each(|index| network.start_clock(index, network.dials(index).wall));
         network
+    }
+
+    fn start_clock(&mut self, index: usize, time: u64) {
+        self.steady[index] = Some(Steady::at(time, self.dials(index)));
+    }
+
+    /// The operators of the first `up` validators give the outage's true length, which counts where `node vouch` lets it.
+    fn vouch(&mut self, up: usize) {
+        for index in 0..up {
+            let guess = self.clocks(index, up).guess(self.wall(index), self.last.time_ms);
+            if guess.is_shared() && is_right(self.wall_errors[index]) {
+                self.start_clock(index, guess.time_ms);
+            }
+        }
     }
 
     fn restart_processes(&mut self) {
         for index in 0..self.steady.len() {
-            self.steady[index] = Steady::start(self.steady[index].setting(), self.dials(index));
+            self.steady[index] =
+                self.steady[index].map(|it| Steady::with_offset(it.offset_ms, self.dials(index)));
         }
     }
 
@@ -73,39 +93,58 @@ impl Network {
         Dials { wall: self.now.saturating_add_signed(self.wall_errors[index]), since_boot: self.now }
     }
 
-    fn clocks(&self) -> Clocks {
-        Clocks::new(self.steady.len(), Duration::from_millis(BLOCK_MS))
+    fn wall(&self, index: usize) -> Anchor {
+        Anchor { time_ms: self.dials(index).wall, seen: Duration::from_millis(self.now) }
+    }
+
+    fn shown(&self, index: usize) -> Shown {
+        let (steady, wall) = (self.steady[index], self.wall(index));
+        let time_ms = steady.map_or(wall.time_ms, |it| it.read(self.dials(index)));
+        Shown { clock: Anchor { time_ms, ..wall }, is_steady: steady.is_some() }
+    }
+
+    fn clocks(&self, index: usize, up: usize) -> Clocks {
+        let mut clocks = Clocks::new(self.steady.len(), Duration::from_millis(BLOCK_MS));
+        (0..up)
+            .filter(|peer| *peer != index)
+            .for_each(|peer| clocks.hear(PublicKey([peer as u8; 32]), self.shown(peer)));
+        clocks.accept(self.last);
+        clocks
     }
 
     fn reading(&self, index: usize, up: usize) -> Reading {
-        let seen = Duration::from_millis(self.now);
-        let shown = |index: usize| Anchor { time_ms: self.steady[index].read(self.dials(index)), seen };
-        let mut clocks = self.clocks();
-        (0..up)
-            .filter(|peer| *peer != index)
-            .for_each(|peer| clocks.hear(PublicKey([peer as u8; 32]), shown(peer)));
-        clocks.accept(self.last);
-        clocks.read(shown(index), self.last.time_ms)
+        self.clocks(index, up).read(self.shown(index), self.last.time_ms)
     }
 
-    /// The first `up` validators lead once each. It gives the errors of the stamps that a quorum accepted.
-    fn round(&mut self, up: usize) -> Vec<i64> {
-        let (mut errors, slack_ms) = (Vec::new(), self.clocks().slack_ms());
+    fn adjust(&mut self, index: usize, up: usize) {
+        let (clocks, dials, agreed) =
+            (self.clocks(index, up), self.dials(index), self.reading(index, up).agreed());
+        if let Some(steady) = &mut self.steady[index] {
+            agreed.into_iter().for_each(|agreed| steady.compare(dials, agreed, clocks.slack_ms()));
+        } else if let Some(time) = clocks.time_to_take(self.wall(index), Some(self.last.time_ms)) {
+            self.start_clock(index, time);
+        }
+    }
+
+    /// The first `up` validators lead once each, if they can. It gives the errors of the stamps that a quorum accepted.
+    fn try_round(&mut self, up: usize) -> Vec<i64> {
+        let mut errors = Vec::new();
         for leader in 0..up {
             self.now += BLOCK_MS;
             let time_ms = self.reading(leader, up).stamp(true);
             let waits = (0..up).filter_map(|voter| self.reading(voter, up).until_accepted(time_ms));
-            if waits.filter(|wait| wait.as_millis() <= u128::from(BLOCK_MS)).count()
-                >= quorum(self.steady.len())
-            {
+            let votes = waits.filter(|wait| wait.as_millis() <= u128::from(BLOCK_MS)).count();
+            if self.steady[leader].is_some() && votes >= quorum(self.steady.len()) {
                 self.last = Anchor { time_ms, seen: Duration::from_millis(self.now) };
                 errors.push(time_ms as i64 - self.now as i64);
             }
-            for index in 0..up {
-                let (dials, reading) = (self.dials(index), self.reading(index, up));
-                self.steady[index].adjust(dials, &reading, !errors.is_empty(), slack_ms);
-            }
+            (0..up).for_each(|index| self.adjust(index, up));
         }
+        errors
+    }
+
+    fn round(&mut self, up: usize) -> Vec<i64> {
+        let errors = self.try_round(up);
         assert!(!errors.is_empty(), "no block with {up} of {:?}", self.wall_errors);
         errors
     }
@@ -114,7 +153,7 @@ impl Network {
 #[test]
 fn right_stamps_stay_right_through_silences_restarts_and_wall_clocks_that_are_set() {
     for_each_case(|errors, up| {
-        let mut network = Network::boot(errors, 0);
+        let mut network = Network::accepted(errors, 0);
         let mut stamps = [network.round(up), network.round(errors.len()), network.round(up)].concat();
         for error in [365 * DAY, -365 * DAY, 0] {
             network.wall_errors.fill(error);
@@ -126,16 +165,21 @@ fn right_stamps_stay_right_through_silences_restarts_and_wall_clocks_that_are_se
     });
 }
 
+const OUTAGES: [i64; 4] = [20_000, MINUTE, DAY, 3 * DAY];
+
 #[test]
-fn after_an_outage_no_stamp_is_early_and_corrected_wall_clocks_bring_the_right_time() {
+fn after_an_outage_no_stamp_is_wrong_and_corrected_wall_clocks_bring_the_right_time() {
     for_each_case(|errors, up| {
-        for outage_ms in [20_000, MINUTE, DAY, 3 * DAY] {
+        for outage_ms in OUTAGES {
             for corrected_with in [up, errors.len()] {
                 let mut network = Network::boot(errors, outage_ms as u64);
-                let mut stamps = [network.round(up), network.round(corrected_with)].concat();
+                let mut stamps = network.try_round(up);
+                network.vouch(up);
+                stamps.extend([network.try_round(up), network.try_round(corrected_with)].concat());
                 network.wall_errors.fill(0);
+                network.vouch(corrected_with);
                 stamps.extend([network.round(corrected_with), network.round(corrected_with)].concat());
-                let holds = stamps.iter().all(|error| *error <= LEAD) && is_right(stamps[stamps.len() - 1]);
+                let holds = stamps.iter().copied().all(is_right);
                 assert!(holds, "{up} and then {corrected_with} of {errors:?} after {outage_ms}: {stamps:?}");
             }
         }
@@ -143,18 +187,56 @@ fn after_an_outage_no_stamp_is_early_and_corrected_wall_clocks_bring_the_right_t
 }
 
 #[test]
+fn no_stamp_is_early_though_operators_accept_fewer_than_a_quorum_of_wrong_clocks() {
+    for_each_case(|errors, up| {
+        for outage_ms in OUTAGES {
+            let mut network = Network::accepted(errors, outage_ms as u64);
+            let stamps = [network.round(up), network.round(errors.len())].concat();
+            assert!(
+                stamps.iter().all(|error| *error <= LEAD),
+                "{up} of {errors:?} after {outage_ms}: {stamps:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn more_than_f_steady_clocks_that_outlast_an_outage_give_right_stamps_whatever_all_wall_clocks_say() {
+    for validators in [4, 7] {
+        for errors in mixes(validators) {
+            for (up, outage_ms) in
+                [(validators, MINUTE), (quorum(validators), MINUTE), (quorum(validators), DAY)]
+            {
+                let mut network = Network::boot(&errors, outage_ms as u64);
+                (0..=faults(validators)).for_each(|index| network.start_clock(index, network.now));
+                let stamps = network.round(up);
+                assert!(stamps.iter().copied().all(is_right), "{up} of {errors:?}: {stamps:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn f_false_steady_clocks_give_no_validator_its_time() {
+    let mut network = Network::boot(&[DAY, DAY, -DAY, -DAY, 0, 0, 0], DAY as u64);
+    (0..2).for_each(|index| network.start_clock(index, network.dials(index).wall));
+    assert_eq!(network.try_round(7), [0; 0]);
+    assert!(network.steady[2..].iter().all(Option::is_none));
+}
+
+#[test]
 fn up_to_f_wrong_clocks_make_no_old_block_seem_new() {
     for_each_case(|errors, up| {
         if errors.iter().filter(|error| !is_right(**error)).count() <= faults(errors.len()) {
-            let network = Network::boot(errors, DAY as u64);
+            let network = Network::accepted(errors, DAY as u64);
             assert!(is_right(network.reading(0, up).now() as i64 - network.now as i64), "{up} of {errors:?}");
         }
     });
 }
 
 #[test]
-#[should_panic(expected = "known issue: one-shutdown-clock-holds-stamps-back")]
-fn known_issue_one_slow_clock_and_one_silent_validator_hold_no_stamp_back_after_an_outage() {
-    let stamps = Network::boot(&[-DAY, 0, 0, 0], DAY as u64).round(3);
-    assert!(stamps.into_iter().any(is_right), "known issue: one-shutdown-clock-holds-stamps-back");
+fn one_slow_clock_and_one_silent_validator_hold_no_stamp_back_after_an_outage() {
+    let mut network = Network::boot(&[-DAY, 0, 0, 0], DAY as u64);
+    network.vouch(3);
+    assert!(network.round(3).into_iter().all(is_right));
 }

@@ -49,6 +49,7 @@ impl Leader {
         let (height, parent_ms) = (parent.height() + 1, parent.header().time_ms);
         let enacts = parent.system().pending.as_ref().is_some_and(|it| it.upgrade.height == height);
         self.heads.follow(Head::new(parent.clone()));
+        self.clock.await_time().await;
         let params = *parent.params();
         let until_slot = || self.clock.read(parent_ms).for_blocks_of(params.block_time_ms).until_slot();
         let building_time = |enacts| {
@@ -102,9 +103,7 @@ impl Leader {
             transactions.len() as u128 * time.as_micros() / (2 * self.env.block_time().as_micros());
         let (sender, batches) = mpsc::channel();
         let late = Some(Late { expected: expected as u32, batches });
-        let runs_due = self.clock.leaps.trusts(time_ms);
-        let offer =
-            Offer { parent: parent.header().hash(), time_ms, runs_due, governance, transactions, late };
+        let offer = Offer { parent: parent.header().hash(), time_ms, governance, transactions, late };
         tokio::select! {
             biased;
             answer = self.jobs.ask(Request::Build(offer)) => match answer {

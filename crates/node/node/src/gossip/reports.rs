@@ -53,8 +53,8 @@ impl Reports {
                 tracing::debug!(%peer, "dropped a malformed message");
                 continue;
             };
-            if let Update::Clock(time_ms) = update {
-                self.clock.hear(peer, time_ms);
+            if let Update::Clock(time_ms) | Update::Guess(time_ms) = update {
+                self.clock.hear(peer, time_ms, matches!(update, Update::Clock(_)));
             }
             self.jobs.tell(Event::Heard(peer, update));
         }

@@ -3,7 +3,7 @@
 use crate::{
     blocks::{Commits, Finalizer, Heads, Jobs, NewsFeed, Warmth, WorkLog},
     chain::Chain,
-    clock::{Clock, Leaps},
+    clock::Clock,
     driver::{Driver, Leader, Sweeper},
     env::Env,
     gossip::{Forwarder, Relay, Reports},
@@ -64,12 +64,11 @@ impl Parts {
     pub fn new(env: Env) -> Self {
         let env = Arc::new(env);
         let chain = Arc::new(Chain::default());
-        let leaps = part!(Leaps::new(env));
-        let life = part!(Life::new(env, chain, leaps));
+        let life = part!(Life::new(env, chain));
         let voting = part!(Voting::new(env, life));
         let protocols = part!(Protocols::new(env));
         let coverages = part!(Coverages::new(env, life));
-        let clock = part!(Clock::new(env, life, voting, leaps));
+        let clock = part!(Clock::new(env, life, voting));
 
         let heads = part!(Heads::new(life));
         let work = part!(WorkLog::new(life));

@@ -16,7 +16,7 @@ use std::{
 };
 use stepwise_chain::{Data, Peers, Result, Source};
 use stepwise_consensus::{Keys, Links, Network, Vet};
-use stepwise_host::ClockMemory;
+use stepwise_host::{ClockMemory, WitnessClock};
 use stepwise_lifecycle::Halt;
 use tokio::sync::watch;
 
@@ -40,6 +40,8 @@ pub struct Validator {
     pub failed_runs: u32,
     /// Where its machine remembers its steady clock.
     pub clock_memory: Arc<dyn ClockMemory>,
+    /// Where its remote witness does, if it has one.
+    pub witness_clock: Option<Box<dyn WitnessClock>>,
     /// Whether it keeps the chain from raising its protocol by itself.
     pub keeps_protocol: bool,
 }
@@ -48,7 +50,11 @@ pub struct Validator {
 pub async fn run(parts: &Parts, role: Role) -> Halt {
     match role {
         Role::Follower(upstream) => run_follower(parts, &upstream).await,
-        Role::Validator(validator) => run_validator(parts, &validator).await,
+        Role::Validator(mut validator) => {
+            parts.clock.recall(&*validator.clock_memory);
+            let witness = validator.witness_clock.take();
+            together!(run_validator(parts, &validator), parts.clock.share_with(witness))
+        }
     }
 }
 
@@ -88,7 +94,6 @@ async fn run_validator(parts: &Parts, validator: &Validator) -> Halt {
     let seek = parts.roster.follow(&contacts, keys, links);
     together!(
         parts.runner.live(Ok(peers.clone()), seek, work),
-        parts.clock.leaps.keep(),
         parts.roster.keep_moves(network),
         parts.seating.hang_up_once_abandoned(network),
         parts.keeper.keep(None),
@@ -106,7 +111,7 @@ async fn validate(
     contacts: &Contacts<'_>,
     data: Data,
 ) -> Result<Infallible> {
-    let Validator { keys, network, links, failed_runs, clock_memory, keeps_protocol } = validator;
+    let Validator { keys, network, links, failed_runs, clock_memory, keeps_protocol, .. } = validator;
     let is_seated = watch::Sender::new(true);
     parts.life.tell(Event::Unseated);
     contacts.peers.attach(&data);

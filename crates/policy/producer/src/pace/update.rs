@@ -11,6 +11,8 @@ pub const MAX_STEPS: usize = 1000;
 pub enum Update {
     /// The sender's steady clock, in Unix milliseconds.
     Clock(u64),
+    /// The wall clock of a sender that has no steady clock yet. 0.8.0 drops this.
+    Guess(u64),
     /// How far the sender has staged.
     Staged(Staged),
     /// What the sender can take in a block.
@@ -19,6 +21,7 @@ pub enum Update {
 
 const CLOCK: u8 = 0;
 const STAGED: u8 = 1;
+const GUESS: u8 = 2;
 
 /// How far a validator has staged, and how fast it goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -78,6 +81,7 @@ impl Update {
     pub fn encode(&self) -> Vec<u8> {
         match self {
             Self::Clock(time_ms) => encode(&(CLOCK, time_ms)),
+            Self::Guess(time_ms) => encode(&(GUESS, time_ms)),
             Self::Staged(staged) => encode(&(STAGED, staged)),
             Self::Report(report) => encode(report),
         }
@@ -87,6 +91,7 @@ impl Update {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         match (borsh::from_slice(bytes), borsh::from_slice(bytes)) {
             (Ok((CLOCK, time_ms)), _) => Some(Self::Clock(time_ms)),
+            (Ok((GUESS, time_ms)), _) => Some(Self::Guess(time_ms)),
             (_, Ok((STAGED, staged))) => Some(Self::Staged(staged)),
             _ => borsh::from_slice(bytes)
                 .ok()

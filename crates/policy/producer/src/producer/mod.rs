@@ -128,7 +128,7 @@ impl Producer {
             Event::Warmed => {}
             Event::Heard(peer, Update::Report(report)) => self.peers.hear(peer, report),
             Event::Heard(peer, Update::Staged(staged)) => self.peers.hear_staged(peer, staged),
-            Event::Heard(_, Update::Clock(_)) => {}
+            Event::Heard(_, Update::Clock(_) | Update::Guess(_)) => {}
             Event::Asked(ticket, Request::Prepare { parent }) => {
                 self.stop_preparing(Answer::Unknown);
                 self.preparing = Some(Preparing { ticket, parent });

@@ -64,6 +64,10 @@ impl Devnet {
             let _ = fs::remove_file(node.log());
             copy_settings(&self.key_backup(node), &node.home)?;
         }
+        // A reboot may have erased every steady clock.
+        for home in self.nodes.iter().filter_map(|node| stepwise_home::Home::open(&node.home).ok()) {
+            stepwise_witness::ClockFiles::of(&home)?.accept(std::time::SystemTime::now())?;
+        }
         ports::renew(&self.dir)?;
         self.start_witnesses(program, Lifetime::Detached).await?;
         let mut started = Processes::start(&mut self.nodes, program, Lifetime::Detached)?;

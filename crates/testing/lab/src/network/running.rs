@@ -46,7 +46,7 @@ impl Devnet {
     /// Starts the devnet for good. With `vouch`, it says for each home that has lost its mark that it is the latest.
     pub async fn bring_up(&mut self, program: &Path, vouch: bool) -> Result<()> {
         let unmarked = self.homes_to_vouch_for(program, vouch).await?;
-        // After a long outage, scheduled calls would wait for this.
+        // One machine has one clock, so its user has nothing to compare.
         unmarked.iter().try_for_each(|home| ClockFiles::of(home)?.accept(SystemTime::now()))?;
         let words = join_all(unmarked.iter().map(vouch_until_marked)).then(|_| pending());
         tokio::select! {

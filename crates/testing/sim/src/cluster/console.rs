@@ -17,7 +17,7 @@ use stepwise_host::{
 use stepwise_node::Node;
 use stepwise_signer::{Mark, Refusal, WitnessError};
 use stepwise_state::MemDisk;
-use stepwise_types::{Hash, SecretKey};
+use stepwise_types::{Hash, SecretKey, api::TimeGuess};
 use stepwise_witness::{
     Custody, Desk, Line, Parts,
     commands::{self, LastWitness, Premises},
@@ -90,7 +90,12 @@ impl Cluster {
 impl Console {
     /// Runs `node vouch`. To drop the future is to kill the command.
     pub async fn vouch(&self, last: LastWitness<'_>) -> Result<bool> {
-        commands::vouch(self, last)
+        self.vouch_after(None, last).await
+    }
+
+    /// The same with `--outage`.
+    pub async fn vouch_after(&self, outage: Option<Duration>, last: LastWitness<'_>) -> Result<bool> {
+        commands::vouch(self, last, outage)
             .await
             .inspect_err(|error| tracing::info!("`node vouch` failed: {error:#}"))
     }
@@ -100,12 +105,36 @@ impl Console {
         commands::release(self, last).await
     }
 
+    /// Runs `node vouch`, and again with the outage's true length if it asks for that.
+    pub async fn vouch_truly(&self, last: LastWitness<'_>) -> Result<bool> {
+        match self.vouch(last).await {
+            Err(error) if error.to_string().contains("--outage") => {
+                let last_ms = self.time_guess().await?.map_or(0, |guess| guess.last_block_ms);
+                let outage = Duration::from_millis(self.sim.host().now_ms().saturating_sub(last_ms));
+                self.vouch_after(Some(outage), last).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Takes the last step of a recovery: it runs `node accept-clock` with the true time, if the node asks for that.
+    pub fn accept_clock_after_recovery(&self) {
+        let asks = |node: Node| {
+            node.clock_trouble().is_some_and(|it| it.contains("node accept-clock"))
+                && node.epochs().is_ok_and(|epochs| epochs.term().recoveries > 0)
+        };
+        if self.endpoint.node().is_some_and(asks) {
+            self.machine.move_clocks_ms(0);
+        }
+    }
+
     /// Says that the last witness is gone whenever the node asks, whether that is true or not.
     pub(super) async fn attend(self) {
         let asks =
             |node: Node| node.health().unavailable.is_some_and(|it| it.to_string().contains("node release"));
         loop {
             self.sleep(BLOCK_TIME / 4).await;
+            self.accept_clock_after_recovery();
             if self.endpoint.node().is_some_and(asks) {
                 drop(self.release(LastWitness::Gone).await);
             }
@@ -172,6 +201,22 @@ impl Premises for Console {
         self.ask(|node| node.health().vouch_refusal).await.context("the node does not answer")
     }
 
+    async fn time_guess(&self) -> Result<Option<TimeGuess>> {
+        self.ask(|node| node.health().header.map(|_| node.time_guess()))
+            .await
+            .flatten()
+            .context("the node has no state")
+    }
+
+    fn accept_time(&self, time_ms: u64) -> Result<()> {
+        self.machine.clock_memory().accept(time_ms as i64 - self.sim.host().since_boot().as_millis() as i64);
+        Ok(())
+    }
+
+    fn ask_operator(&self, _: &str) -> Result<Option<bool>> {
+        Ok(None)
+    }
+
     async fn block_time(&self) -> Result<Duration> {
         Ok(self.block_time)
     }
@@ -194,7 +239,10 @@ impl Line for Console {
         Box::pin(async {
             let reception = self.endpoint.reception().ok_or_else(silence)?;
             reception.was_visited.store(true, Relaxed);
-            let reply = self.ask(move |_| shelf::ask(&reception.desk, &body)).await.ok_or_else(silence)??;
+            let reply = self
+                .ask(move |_| shelf::ask(&reception.desk, &body, Duration::ZERO))
+                .await
+                .ok_or_else(silence)??;
             self.replies.fetch_add(1, Relaxed);
             Ok(reply)
         })

@@ -122,6 +122,8 @@ impl Cluster {
         if let Some(tamper) = &site.tamper {
             tamper(&mut network, &mut links);
         }
+        let custody = self.console(site).custody_on(host).expect("the settings are sound");
+        let witness_clock = custody.remote_clock().await.expect("the settings are sound");
         Role::Validator(Box::new(Validator {
             keys: site.keys.clone(),
             network,
@@ -130,6 +132,7 @@ impl Cluster {
             keeps_protocol: self.genesis.params.protocol != Protocol::newest()
                 && !site.settings.raises_protocol,
             clock_memory: site.machine.clock_memory(),
+            witness_clock: witness_clock.map(|clock| Box::new(clock) as _),
         }))
     }
 

@@ -4,6 +4,7 @@ use parking_lot::Mutex;
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 use stepwise_signer::{Mark, WitnessError};
 use stepwise_types::PublicKey;
@@ -54,16 +55,19 @@ impl Shelf {
     /// Replaces what it holds: with nothing as a reboot does, or with an old mark as a resumed snapshot does.
     pub fn set(&self, mark: Option<Mark>) {
         self.desk.lock().take();
+        if let Some(key) = self.key.filter(|_| mark.is_none()) {
+            self.memory.forget(&key).expect(USABLE);
+        }
         self.slot.put(mark.as_ref()).expect(USABLE);
     }
 
     /// What a remote witness replies.
-    pub(super) fn answer(&self, body: &[u8]) -> Result<Vec<u8>, WitnessError> {
+    pub(super) fn answer(&self, body: &[u8], since_boot: Duration) -> Result<Vec<u8>, WitnessError> {
         let start = || Desk::new(&self.folder, self.memory.clone(), None, |_, _| false);
-        ask(self.desk.lock().get_or_insert_with(start), body)
+        ask(self.desk.lock().get_or_insert_with(start), body, since_boot)
     }
 }
 
-pub(super) fn ask(desk: &Desk, body: &[u8]) -> Result<Vec<u8>, WitnessError> {
-    desk.answer(body).map_err(|problem| WitnessError::Unreachable(format!("{problem:?}")))
+pub(super) fn ask(desk: &Desk, body: &[u8], since_boot: Duration) -> Result<Vec<u8>, WitnessError> {
+    desk.answer_at(body, since_boot).map_err(|problem| WitnessError::Unreachable(format!("{problem:?}")))
 }

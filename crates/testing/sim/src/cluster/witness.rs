@@ -11,10 +11,17 @@ use std::{
 };
 use stepwise_host::Host;
 use stepwise_signer::{Mark, Past, WitnessError};
-use stepwise_witness::Line;
+use stepwise_witness::{Line, unreadable};
 
 /// The time to a remote witness, and the time back. A crash can fall on either side of a write.
 const DISTANCE: Duration = Duration::from_millis(1);
+
+/// A witness has run for so much longer than its validator, so that their offsets differ.
+const EARLIER_BOOT: Duration = Duration::from_secs(40 * 86_400);
+
+/// Where a request says what kind it is, and how many kinds 0.8.0 knows.
+const KIND_AT: usize = 32;
+const KINDS_OF_0_8: u8 = 4;
 
 /// A machine that holds one validator's mark. Its clones are the same machine.
 #[derive(Clone)]
@@ -22,6 +29,7 @@ pub struct RemoteWitness {
     /// What it holds. A restart of that machine empties it.
     pub memory: Shelf,
     is_down: Arc<AtomicBool>,
+    is_old: Arc<AtomicBool>,
 }
 
 impl RemoteWitness {
@@ -30,12 +38,17 @@ impl RemoteWitness {
     /// The witness of a key that has just been made.
     pub(super) fn with_first_mark(memory: Shelf) -> Self {
         memory.set(Some(Mark::first()));
-        Self { memory, is_down: Arc::default() }
+        Self { memory, is_down: Arc::default(), is_old: Arc::default() }
     }
 
     /// The way to it from a process on `host`.
     pub(super) fn line(self, host: Host) -> Box<dyn Line> {
         Box::new(Connection { host, remote: self })
+    }
+
+    /// Has it answer as 0.8.0 does, which keeps no clocks, or as this release again.
+    pub fn set_old(&self, is_old: bool) {
+        self.is_old.store(is_old, Ordering::Relaxed);
     }
 
     /// Cuts it off or connects it again. A write under way may happen and get no answer.
@@ -108,7 +121,12 @@ impl Line for Connection {
     fn post(&self, body: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>, WitnessError>> {
         Box::pin(async move {
             self.travel().await?;
-            let answer = self.remote.memory.answer(&body);
+            let answer = match body.get(KIND_AT) {
+                Some(&kind) if kind >= KINDS_OF_0_8 && self.remote.is_old.load(Ordering::Relaxed) => {
+                    Err(unreadable(self.url()))
+                }
+                _ => self.remote.memory.answer(&body, self.host.since_boot() + EARLIER_BOOT),
+            };
             self.travel().await?;
             answer
         })

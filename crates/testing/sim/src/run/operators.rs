@@ -60,6 +60,9 @@ impl Run {
         if now >= self.operators.next_look {
             self.operators.next_look = now + 2 * world.block_time();
             self.release_where_asked().await;
+            for site in world.validators() {
+                self.cluster.console(&self.cluster.sites[site]).accept_clock_after_recovery();
+            }
         }
         if now < self.operators.next_visit || !self.needs_person() {
             return;

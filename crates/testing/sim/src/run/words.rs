@@ -62,7 +62,7 @@ async fn say<'a>(console: &Console, saying: Saying, receipts: &'a [String]) -> O
     answers.extend(receipts.iter().map(|it| LastWitness::Receipt(it)).chain([LastWitness::Gone]));
     for last in answers {
         let outcome = match saying {
-            Saying::Latest => console.vouch(last).await.map(drop),
+            Saying::Latest => console.vouch_truly(last).await.map(drop),
             Saying::Released => console.release(last).await.map(drop),
         };
         match outcome {

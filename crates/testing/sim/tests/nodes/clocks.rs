@@ -11,7 +11,7 @@ use std::{
 };
 use stepwise_consensus::{Ancestors, App};
 use stepwise_fixtures::ledger::code;
-use stepwise_sim::cluster::{BLOCK_TIME, Cluster, simulate, simulate_on};
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, LastWitness, simulate, simulate_on};
 use stepwise_types::{
     Block, Hash, Protocol, Seal,
     governance::{Action, Message, Upgrade},
@@ -189,17 +189,13 @@ fn wrong_wall_clocks_move_no_stamp_when_all_are_killed_or_reboot_in_turn() {
     }
 }
 
-/// No clock survives such an outage, so its length comes from wall clocks.
+/// Operators who accept wrong clocks give a false word.
 #[test]
-fn stamps_follow_a_quorum_that_boots_with_wrong_clocks_until_the_operators_accept_right_ones() {
+fn stamps_follow_a_quorum_that_boots_with_accepted_wrong_clocks_until_the_operators_accept_right_ones() {
     for offset_ms in [HOUR, DECADE, -HOUR, -DECADE] {
         simulate(22, async |cluster| {
-            let first = height(cluster);
-            for &index in ALL {
-                cluster.kill(index).await;
-                cluster.sites[index].machine.clock_memory().forget();
-            }
-            set_clocks(cluster, &[1, 2, 3], offset_ms);
+            let first = lose_all_clocks(cluster).await;
+            cluster.accept_clocks(&[1, 2, 3], offset_ms);
             cluster.start_all(ALL).await;
             cluster.reach(first + 1, ALL).await;
             for error in [offset_ms, 0] {
@@ -213,6 +209,7 @@ fn stamps_follow_a_quorum_that_boots_with_wrong_clocks_until_the_operators_accep
     }
 }
 
+/// Their witnesses run on.
 async fn lose_all_clocks(cluster: &mut Cluster) -> u64 {
     let last = height(cluster);
     for &index in ALL {
@@ -374,9 +371,9 @@ fn no_scheduled_call_follows_clocks_that_booted_wrong_however_often_they_restart
             for _ in 0..2 {
                 reboot(cluster, wrong, DECADE).await;
                 restart_after(cluster, Duration::ZERO).await;
-                assert!(error_ms(cluster) > DECADE - HOUR && has_expiring_hold(cluster));
+                assert!(is_right(cluster) && has_expiring_hold(cluster));
             }
-            assert!(cluster.node(1).clock_trouble().unwrap().contains("no scheduled calls"));
+            assert!(cluster.node(1).clock_trouble().unwrap().contains("ahead of a quorum's"));
             cluster.accept_clocks(ALL, 0);
             cluster.reach(height(cluster) + 8, ALL).await;
             assert!(has_expiring_hold(cluster));
@@ -386,33 +383,19 @@ fn no_scheduled_call_follows_clocks_that_booted_wrong_however_often_they_restart
 }
 
 #[test]
-fn the_file_of_the_trusted_time_is_pinned() {
-    simulate(36, async |cluster| {
-        cluster.reach(8, ALL).await;
-        reboot(cluster, ALL, DECADE).await;
-        let folders = cluster.sites[1].folders.copy();
-        let stored = stepwise_state::Disk::read(&folders.home, "trusted-time").unwrap();
-        let history = stepwise_chain::History::open(folders.disks().history, Default::default()).unwrap();
-        let stamps = Vec::from_iter((1..).map_while(|height| Some(history.header(height).unwrap()?.time_ms)));
-        let mut before_the_leap = stamps.iter().filter(|stamp| **stamp < stamps[0] + HOUR as u64);
-        assert!(before_the_leap.any(|stamp| stored == stamp.to_le_bytes()));
-    });
-}
-
-#[test]
 fn a_validator_that_ran_on_believes_no_leap_that_its_own_clock_has_followed() {
     simulate(42, async |cluster| {
         place_expiring_hold(cluster).await;
         set_clocks(cluster, ALL, DECADE);
         reboot(cluster, &[1, 2, 3], DECADE).await;
         restart_after(cluster, Duration::ZERO).await;
-        assert!(error_ms(cluster) > DECADE - HOUR && has_expiring_hold(cluster));
-        assert!(cluster.node(0).clock_trouble().unwrap().contains("no scheduled calls"));
+        assert!(is_right(cluster) && has_expiring_hold(cluster));
+        assert!(cluster.node(0).clock_trouble().unwrap().contains("ahead of a quorum's"));
     });
 }
 
-/// The first validator boots on a new disk after a leap, and fetches a state that shows no leap. It says whether the
-/// hold outlasts that, and a restart.
+/// The first validator boots on a new disk after the others have booted with fast clocks. It says whether the hold
+/// outlasts that, and a restart.
 async fn keeps_the_hold_on_a_new_disk(cluster: &mut Cluster, offset_ms: i64) -> bool {
     place_expiring_hold(cluster).await;
     reboot(cluster, &[1, 2, 3], DECADE).await;
@@ -430,21 +413,15 @@ async fn keeps_the_hold_on_a_new_disk(cluster: &mut Cluster, offset_ms: i64) -> 
 fn a_validator_on_a_new_disk_believes_no_leap_that_its_wall_clock_contradicts() {
     simulate(41, async |cluster| {
         assert!(keeps_the_hold_on_a_new_disk(cluster, 0).await);
-        assert!(cluster.node(0).clock_trouble().is_some());
-        cluster.accept_clocks(&[0], DECADE);
+        assert!(is_right(cluster) && cluster.node(1).clock_trouble().is_some());
+        cluster.accept_clocks(ALL, DECADE);
         cluster.until("the hold's release", || !has_expiring_hold(cluster)).await;
     });
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new disk believes a leap")]
-fn known_issue_a_validator_on_a_new_disk_believes_no_leap_that_its_wall_clock_shares() {
-    simulate(41, async |cluster| {
-        assert!(
-            keeps_the_hold_on_a_new_disk(cluster, DECADE).await,
-            "known issue: a new disk believes a leap"
-        );
-    });
+fn a_validator_on_a_new_disk_believes_no_leap_that_its_wall_clock_shares() {
+    simulate(41, async |cluster| assert!(keeps_the_hold_on_a_new_disk(cluster, DECADE).await));
 }
 
 /// Stops every validator's process for so long.
@@ -472,13 +449,16 @@ fn scheduled_calls_follow_a_long_outage_at_once_if_clocks_ran_through_it() {
 fn scheduled_calls_follow_a_long_power_cut_once_an_operator_accepts_the_time() {
     simulate(38, async |cluster| {
         place_expiring_hold(cluster).await;
+        set_witnesses_old(cluster, ALL);
         let last = lose_all_clocks(cluster).await;
         cluster.pass(Duration::from_millis(HOUR as u64)).await;
         cluster.start_all(ALL).await;
-        cluster.reach(last + 8, ALL).await;
-        assert!(has_expiring_hold(cluster));
+        cluster.pass(20 * BLOCK_TIME).await;
+        assert!(height(cluster) <= last + 1, "a block followed a wall clock");
+        assert!(cluster.node(1).clock_trouble().unwrap().contains("node accept-clock"));
         cluster.accept_clocks(&[1], 0);
-        cluster.until("the hold's release", || !has_expiring_hold(cluster)).await;
+        cluster.reach(last + 8, ALL).await;
+        assert!(!has_expiring_hold(cluster));
         restart_after(cluster, Duration::ZERO).await;
         assert_eq!(cluster.node(1).clock_trouble(), None);
     });
@@ -512,23 +492,170 @@ fn two_slow_clocks_take_their_correction_after_their_processes_have_restarted() 
             cluster.start(index).await;
             cluster.reach(height(cluster) + 4, ALL).await;
         }
-        assert!(error_ms(cluster) < -90 * BLOCK_MS, "the slow clocks held no stamp back");
+        assert!(is_right(cluster), "the slow clocks held stamps back");
         set_clocks(cluster, ALL, 0);
         cluster.reach(height(cluster) + 8, ALL).await;
         assert!(error_ms(cluster).abs() < 4 * BLOCK_MS, "{}", error_ms(cluster));
     });
 }
 
-/// Scheduled calls wait after a leap, but members' calls read the wrong stamp.
 #[test]
-#[should_panic(expected = "known issue: quorum-boots-with-wrong-clocks")]
-fn known_issue_a_quorum_that_boots_with_wrong_clocks_sets_nothing_off() {
+fn a_quorum_that_boots_with_wrong_clocks_sets_nothing_off() {
     simulate(32, async |cluster| {
         let first = lose_all_clocks(cluster).await;
         set_clocks(cluster, &[1, 2, 3], DECADE);
         cluster.start_all(ALL).await;
         cluster.reach(first + 5, ALL).await;
-        assert!(is_never_early(cluster, first), "known issue: quorum-boots-with-wrong-clocks");
+        assert!(is_never_early(cluster, first));
+    });
+}
+
+fn is_right(cluster: &Cluster) -> bool {
+    error_ms(cluster).abs() < 4 * BLOCK_MS
+}
+
+fn set_witnesses_old(cluster: &Cluster, nodes: &[usize]) {
+    nodes.iter().for_each(|&index| cluster.sites[index].remote_witness.as_ref().unwrap().set_old(true));
+}
+
+/// Cuts every validator's power for so long, and gives them these errors of their wall clocks. It gives the last height.
+async fn cut_power(cluster: &mut Cluster, outage_ms: i64, errors: [i64; 4]) -> u64 {
+    let last = height(cluster);
+    cluster.crash_all(ALL).await;
+    cluster.pass(Duration::from_millis(outage_ms as u64)).await;
+    ALL.iter().for_each(|&index| set_clocks(cluster, &[index], errors[index]));
+    last
+}
+
+/// Demands twelve more blocks, each stamped after this call and before it is final. One may be from before the outage.
+async fn goes_on_with_right_stamps(cluster: &Cluster, last: u64, up: &[usize]) {
+    let start = cluster.host().now_ms() as i64;
+    for height in last + 2..=last + 13 {
+        cluster.reach(height, up).await;
+        let (stamp, now) = (stamp(cluster, height), cluster.host().now_ms() as i64);
+        assert!((start - BLOCK_MS..=now).contains(&stamp), "block {height} is {} ms off", stamp - now);
+    }
+    assert!(is_right(cluster), "{}", error_ms(cluster));
+}
+
+const OUTAGE: i64 = HOUR / 3;
+
+/// Clocks that are wrong alike, that stood still in the outage, and that all differ.
+const WRONG_CLOCKS: [[i64; 4]; 5] =
+    [[DECADE; 4], [-OUTAGE; 4], [60_000; 4], [-OUTAGE, 0, 0, 0], [-DECADE, HOUR, -HOUR, DECADE]];
+
+#[test]
+fn after_a_power_cut_with_remote_witnesses_every_stamp_is_right_whatever_all_wall_clocks_say() {
+    for errors in WRONG_CLOCKS {
+        for (up, has_new_disk) in [(ALL, false), (&[0, 1, 2], false), (ALL, true)] {
+            simulate(43, async |cluster| {
+                let last = cut_power(cluster, OUTAGE, errors).await;
+                if has_new_disk {
+                    cluster.wipe(1);
+                }
+                cluster.start_all(up).await;
+                goes_on_with_right_stamps(cluster, last, up).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn more_than_f_witnesses_that_keep_the_time_are_enough() {
+    simulate(44, async |cluster| {
+        set_witnesses_old(cluster, &[0, 1]);
+        let last = cut_power(cluster, OUTAGE, [-OUTAGE; 4]).await;
+        cluster.start_all(ALL).await;
+        goes_on_with_right_stamps(cluster, last, ALL).await;
+    });
+}
+
+#[test]
+fn witnesses_that_keep_no_time_bring_the_chain_through_a_brief_power_cut() {
+    simulate(45, async |cluster| {
+        set_witnesses_old(cluster, ALL);
+        let last = cut_power(cluster, 60_000, [0, 0, 0, HOUR]).await;
+        cluster.start_all(ALL).await;
+        goes_on_with_right_stamps(cluster, last, ALL).await;
+    });
+}
+
+#[test]
+fn a_witness_keeps_the_time_that_operators_have_corrected() {
+    simulate(46, async |cluster| {
+        for offset_ms in [HOUR, 0] {
+            cluster.accept_clocks(ALL, offset_ms);
+            cluster.pass(3 * BLOCK_TIME).await;
+        }
+        let last = cut_power(cluster, 60_000, [HOUR; 4]).await;
+        cluster.start_all(ALL).await;
+        goes_on_with_right_stamps(cluster, last, ALL).await;
+    });
+}
+
+/// Cuts the power of the witnesses too, and starts the first three validators.
+async fn lose_marks_and_clocks(cluster: &mut Cluster, outage_ms: i64, errors: [i64; 4]) -> u64 {
+    let last = cut_power(cluster, outage_ms, errors).await;
+    ALL.iter().for_each(|&index| cluster.lose_mark(index));
+    cluster.start_all(&[0, 1, 2]).await;
+    last
+}
+
+async fn vouch(cluster: &Cluster, index: usize, outage_ms: Option<i64>) -> Result<(), String> {
+    let (console, outage) =
+        (cluster.console(&cluster.sites[index]), outage_ms.map(|it| Duration::from_millis(it as u64)));
+    console.vouch_after(outage, LastWitness::Gone).await.map(drop).map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn vouching_fails_for_wrong_clocks_and_for_an_outage_that_nobody_has_confirmed() {
+    simulate(47, async |cluster| {
+        let last = lose_marks_and_clocks(cluster, OUTAGE, [HOUR; 4]).await;
+        for (errors, outage_ms, reason) in [
+            ([HOUR; 3], None, "--outage"),
+            ([HOUR; 3], Some(OUTAGE), "you do not confirm"),
+            ([-OUTAGE; 3], Some(OUTAGE), "you do not confirm"),
+            ([-HOUR; 3], Some(OUTAGE), "behind the last block"),
+            ([-OUTAGE, 0, 0], None, "only 1 of"),
+            ([0, HOUR, HOUR], Some(OUTAGE), "only 1 of"),
+            ([0; 3], None, "--outage"),
+        ] {
+            (0..3).for_each(|index| set_clocks(cluster, &[index], errors[index]));
+            cluster.pass(BLOCK_TIME).await;
+            let refusal = vouch(cluster, 0, outage_ms).await.unwrap_err();
+            assert!(refusal.contains(reason), "{errors:?} {outage_ms:?}: {refusal}");
+            assert!(!cluster.sites[0].has_mark());
+        }
+        for index in 0..3 {
+            vouch(cluster, index, Some(OUTAGE)).await.unwrap();
+        }
+        cluster.start(3).await;
+        goes_on_with_right_stamps(cluster, last, &[0, 1, 2]).await;
+    });
+}
+
+#[test]
+fn once_more_than_f_operators_have_confirmed_the_outage_slow_clocks_hold_no_stamp_back() {
+    simulate(48, async |cluster| {
+        let last = lose_marks_and_clocks(cluster, OUTAGE, [-OUTAGE, 0, 0, -OUTAGE]).await;
+        for (index, outage_ms) in [(1, Some(OUTAGE)), (2, Some(OUTAGE)), (0, None)] {
+            vouch(cluster, index, outage_ms).await.unwrap();
+        }
+        cluster.start(3).await;
+        goes_on_with_right_stamps(cluster, last, &[0, 1, 2]).await;
+    });
+}
+
+#[test]
+fn after_a_brief_outage_operators_vouch_one_by_one_with_no_word_on_the_time() {
+    simulate(49, async |cluster| {
+        let last = cut_power(cluster, 60_000, [0; 4]).await;
+        for &index in ALL {
+            cluster.lose_mark(index);
+            cluster.start(index).await;
+            vouch(cluster, index, None).await.unwrap();
+        }
+        goes_on_with_right_stamps(cluster, last, &[0, 1, 2]).await;
     });
 }
 

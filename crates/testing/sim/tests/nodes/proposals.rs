@@ -41,8 +41,7 @@ fn a_leader_leaves_out_a_call_that_meets_a_bug() {
     let (odd, sound): (Vec<_>, Vec<_>) =
         transactions.iter().cloned().enumerate().partition(|it| is_odd(&it.0));
     let parent = chain.state.header().hash();
-    let offer =
-        Offer { parent, time_ms: 1, runs_due: true, governance: Vec::new(), transactions, late: None };
+    let offer = Offer { parent, time_ms: 1, governance: Vec::new(), transactions, late: None };
     let outputs = producer.settle(&Idle, Event::Asked(0, Request::Build(offer)));
     assert!(!outputs.iter().any(|it| matches!(it, Output::Fault(_))), "the leader halts");
     let built = outputs.into_iter().find_map(|it| match it {

@@ -365,6 +365,7 @@ fn a_validator_without_a_seat_announces_that_with_no_lock_held() {
             failed_runs: 0,
             keeps_protocol: false,
             clock_memory: site.machine.clock_memory(),
+            witness_clock: None,
         }));
 
         let listener = Arc::new(Listener { node: node.clone(), was_woken: AtomicBool::new(false) });

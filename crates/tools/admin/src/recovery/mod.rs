@@ -139,6 +139,12 @@ pub async fn apply(file: &RecoveryFile, nodes: &[Client]) -> Result<()> {
         }
         answers.into_iter().collect::<Result<(), _>>()?;
     }
+    let statuses = join_all(nodes.iter().map(Client::node)).await;
+    if statuses.iter().flatten().any(|node| node.time_guess.is_some_and(|guess| !guess.is_evident())) {
+        eprintln!(
+            "The validators have lost the time. Check one's clock, and run `stepwise node accept-clock` there"
+        );
+    }
     Ok(())
 }
 

@@ -44,6 +44,9 @@ pub enum Command {
         home: PathBuf,
         #[command(flatten)]
         last_witness: LastWitness,
+        /// How long the chain has stood, to within 5 minutes, such as "2h 10m". Go by a clock that did not reboot
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        outage: Option<std::time::Duration>,
         #[command(flatten)]
         settings: Box<Settings>,
     },
@@ -141,9 +144,9 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Init(arguments) => init(arguments)?,
         Command::Follow(arguments) => vec![follow(arguments).await?],
         Command::Join(arguments) => vec![join(*arguments).await?],
-        Command::Vouch { home, last_witness, settings } => {
+        Command::Vouch { home, last_witness, outage, settings } => {
             let home = settings.open(&home)?;
-            let had_mark = marks::vouch(&home, &last_witness).await?;
+            let had_mark = marks::vouch_in_person(&home, &last_witness, outage).await?;
             let text = match had_mark {
                 true => {
                     "The witness still holds this validator's mark, and this home lacks none of its votes."

@@ -1,0 +1,77 @@
+//! The step of `node vouch` that gives the time to a validator which has lost it.
+
+use crate::commands::{PATIENCE, POLL, Premises};
+use anyhow::{Context, Result, bail, ensure};
+use humantime::format_duration;
+use std::time::Duration;
+use stepwise_types::{api::TimeGuess, faults};
+
+/// How long a node that has just started may take to hear the others' clocks.
+const HEARING: Duration = Duration::from_secs(5);
+
+const BY_ANOTHER_CLOCK: &str = "Check that against a clock that did not reboot";
+
+/// Has the operator confirm the node's wall clock, by the length of the outage that follows from it. They may have
+/// `said` that already. Nobody need confirm a brief outage, which the node takes once a quorum's clocks agree.
+pub async fn confirm_outage(home: &impl Premises, said: Option<Duration>) -> Result<()> {
+    let is_plain = |guess: &TimeGuess| guess.is_evident() || guess.is_brief() && guess.disagreeing == 0;
+    let is_heard = |guess: &TimeGuess| guess.is_shared() || said.is_none() && is_plain(guess);
+    let Some(guess) = await_guess(home, is_heard).await.filter(|guess| guess.last_block_ms > 0) else {
+        return Ok(());
+    };
+    let outage = guess.outage().context(
+        "this machine's clock is behind the last block. Correct it, and vouch again. If it is right, first run \
+         `stepwise node accept-clock`",
+    )?;
+    let by_clock = format!("by this machine's clock, the chain has stood for {}", format_duration(outage));
+    let is_confirmed = match said {
+        Some(said) => Some(said.abs_diff(outage) <= TimeGuess::LEEWAY),
+        None => {
+            home.ask_operator(&format!("The time is lost, and {by_clock}. {BY_ANOTHER_CLOCK}. Is it right?"))?
+        }
+    };
+    ensure!(
+        is_confirmed != Some(false),
+        "{by_clock}, which you do not confirm. Correct the clock, and vouch again"
+    );
+    if is_plain(&guess) && (is_confirmed.is_none() || !guess.is_shared()) {
+        return Ok(());
+    }
+    ensure!(
+        guess.is_shared(),
+        "{by_clock}, but only {} of the validators' clocks say so, and {} must. {} say otherwise. Correct the wrong \
+         ones, or start more validators, and vouch again",
+        guess.agreeing,
+        faults(guess.validators) + 1,
+        guess.disagreeing
+    );
+    if is_confirmed.is_none() {
+        bail!("{by_clock}. {BY_ANOTHER_CLOCK}, and vouch again with the outage's length as --outage");
+    }
+    // The question may have stood for long, and the clock may have been set meanwhile.
+    let Some(now) = home.time_guess().await? else { return Ok(()) };
+    ensure!(
+        now.is_shared() && u128::from(now.time_ms.abs_diff(guess.time_ms)) <= TimeGuess::LEEWAY.as_millis(),
+        "the clocks have moved since you were asked: vouch again"
+    );
+    home.accept_time(now.time_ms)
+}
+
+/// The node's guess, once it `is_heard` or the others have had time to show their clocks.
+async fn await_guess(home: &impl Premises, is_heard: impl Fn(&TimeGuess) -> bool) -> Option<TimeGuess> {
+    let (start, mut first_answer) = (home.elapsed(), None);
+    loop {
+        match home.time_guess().await {
+            Ok(None) => return None,
+            Ok(Some(guess)) => {
+                let since = *first_answer.get_or_insert(home.elapsed());
+                if is_heard(&guess) || home.elapsed() > since + HEARING {
+                    return Some(guess);
+                }
+            }
+            Err(_) if home.elapsed() > start + PATIENCE => return None,
+            Err(_) => {}
+        }
+        home.sleep(((home.elapsed() - start) / 4).clamp(Duration::from_millis(1), POLL)).await;
+    }
+}
