@@ -8,6 +8,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -20,6 +21,7 @@ from harness import (
     attempt,
     eventually,
     fetch,
+    follower,
     frozen,
     released,
     running,
@@ -149,6 +151,35 @@ def test_a_validator_goes_back_to_the_release_before(devnet, tmp_path):
             eventually(
                 "its votes", lambda: json.loads(fetch(f"{devnet.apis[3]}/v1/node") or "{}").get("voting")
             )
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50, "options": ["--protocol=5"]}], indirect=True)
+def test_a_follower_of_the_release_before_stops_at_the_raise_and_goes_on_once_updated(devnet, tmp_path):
+    api, home = f"http://{follower(devnet, 'follower')}", tmp_path / "follower"
+
+    def held():
+        return json.loads(fetch(f"{api}/v1/node") or "{}").get("applied_height") or 0
+
+    with ExitStack() as validators:
+        with running(as_released(home), tmp_path / "old.log"):
+            eventually("the follower", lambda: fetch(f"{api}/readyz"))
+            for index, validator in enumerate(devnet.homes):
+                stop(validator)
+                command = [PROGRAM, "node", "--home", validator, "--keep-protocol=false"]
+                validators.enter_context(running(command, tmp_path / f"new{index}.log"))
+                eventually("it to be ready", partial(fetch, f"{devnet.apis[index]}/readyz"))
+            raised = devnet.status_when("the raise", lambda it: it["protocol"] == 6)
+            devnet.status_when("more blocks", lambda it: it["height"] > raised["height"] + 20)
+            eventually(
+                "its refusal", lambda: not fetch(f"{api}/v1/query", b'{"account": {"account": "ann"}}')
+            )
+            assert 0 < held() < raised["protocol_change"]["height"]
+        with running([PROGRAM, "node", "--home", home], tmp_path / "updated.log"):
+            status = json.loads(eventually("its status", lambda: fetch(f"{api}/v1/status")))
+            eventually("the raised chain", lambda: held() > raised["height"])
+            block = json.loads(fetch(f"{devnet.apis[0]}/v1/blocks/{status['height']}"))
+            assert block["state_root"] == status["state_root"]
+    assert "halted" not in (tmp_path / "updated.log").read_text()
 
 
 @pytest.fixture
