@@ -28,9 +28,16 @@ Only the chosen ones were built. The others were rejected by reasoning.
 | A recovery after every clock is lost | Count the signed recovery as a word on the time | It would run scheduled calls on a quorum's wrong clocks, which 0.8.0 did not. The recovery's own field for a time changes which old transactions are void |
 | | One operator accepts a clock that a quorum shares | Chosen |
 
+## What was run
+
+In the simulator, five mixes of wrong clocks followed a power cut of 20 minutes, each with all validators back, with one off, and with a new disk. Every timestamp was right.
+On real processes, once each: a network of 0.8.0 was updated node by node, and resumed from a brief cut with three witnesses still on 0.8.0. With those and all clocks a day ahead, it made no block and asked for `node accept-clock`. With updated witnesses and all clocks ten years ahead or a day behind, it resumed with timestamps that were right to the second.
+
 ## What went wrong
 
 The first version gave the simulated operators no new step. Six tests that recover from old backups then stalled, which is how the last row came to need a line in the manual, a message from `recover apply` and a reason in `node ready`.
+
+`node vouch` now waits for the node's state before it gives the word. It first looked every 50 ms, so a test that kills the command within 16 ms no longer reached its subject.
 
 ## What it costs
 

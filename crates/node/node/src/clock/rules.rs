@@ -260,7 +260,7 @@ pub enum Trouble {
     #[error("this machine's clock and the blocks' stamps are {} apart", humantime::format_duration(*.0))]
     Apart(Duration),
     #[error(
-        "this validator makes no block, since no steady clock outlasted the outage. Its wall clock says {}, and {} of {} \
+        "this validator makes no block, since too few steady clocks outlasted the outage. Its wall clock says {}, and {} of {} \
          validators' clocks agree. Correct the wrong ones. If this one is right, run `stepwise node accept-clock`",
         humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(.0.time_ms)), .0.agreeing, .0.validators
     )]
