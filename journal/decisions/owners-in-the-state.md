@@ -1,0 +1,57 @@
+# A conversion's owner is checked, and a declared change is listed in the state
+
+Up to protocol 5 the state had no record of what an upgrade did to owners. A node [compared the states on both sides](../bugs/clients/k79-history-follows-the-account.md) of a repair or an untried upgrade, and otherwise took the trial's word. Models that tested 0.8.0 showed what that costs:
+
+- Validators reported ready after trying 8% of the items, and `marrow-v2-lossy` gave an account to another key.
+- A follower that lacked a header took a repair for a tried upgrade, or a cancelled return for an enacted one, and gave a member another's payments.
+- The old state that a node kept for the comparison filled validators' disks, and the chain stopped.
+- A restore from an archive compared nothing, and members lost their earlier blocks.
+
+Under protocol 6 a conversion that changes an owner fails, as one that changes money does. Nothing compares, keeps or watches states.
+
+## How the host reads an owner
+
+| Option | Cost for a header | Why not, or why |
+|---|---|---|
+| The `owner` of the exported row | See below | Every module has it, so it is the fallback |
+| A binary export, or the owner beside the holdings | Not built | The released `marrow-v1` can have neither, and most conversions start there. Each path that reads holdings in runs would change |
+| **A place in the header, from a custom section** | One comparison of 32 bytes | No call, no gas, and payments get the same check. The host knows `marrow-v1`'s place by its hash, as it knows its buckets |
+
+An offset that the author writes would go stale with the first field that is added behind the owner, which the guide for authors does. So `#[derive(Stored)]` works it out from a mark on the field. A header with fields of varying size on both sides has no place, as in `marrow-jobs`.
+0.8.0 ignores the section, so the new modules run there too.
+
+MEASUREMENTS
+
+## Rules that read owners differently
+
+An upgrade that keeps the layout converts nothing, so no check per item can run. To trust the trial would leave out repairs and records that are written after it. To refuse members the blocks before it would bring the old refusal back.
+So a layout's first module says who owns a header for as long as the layout lasts, as it does for the cells of registers. The trial also objects to rules that read another owner. The price is that a layout of 0.8.0 stays with rows until the next layout.
+
+## Declared changes
+
+| Option | Why not, or why |
+|---|---|
+| None, and a handover must be a scheduled call | A change of the keys' format would be impossible |
+| The module lists the accounts, and block H records them | A bank's merger has millions |
+| Carry each change through the notes of the sweep, the stager, jobs and retries | Four paths and their corrections of staged work, for a rare upgrade |
+| **Each step compares its headers before and after, and a block those that its calls overwrite** | One rule for every path, and no cost unless a converter declares it. The comparison cannot be staged, so each header weighs more |
+
+A change counts from the block that enacted the converter which made it. Until the new header is stored, the old one shows it, so no answer depends on the cursor. Only the stop of a member's feed at that block needs the whole list, and waits for it.
+Three records for an account are about four times its header, so validators count them in the room that they need.
+
+Whether a converter is checked is fixed in the block that enacts it. Otherwise a change of protocol in a migration would park only the accounts that the sweep had not reached.
+A return is not checked again, since nothing could repair it. A converted record returns as the bytes that it had, and a written one must keep its owner.
+
+Two calls could hide a change under protocol 5: a payment that changed at most 16 bytes, and any call in a block of a correction. Protocol 6 lists both. A correction that moves an account which its upgrade had not moved is listed at that upgrade's block.
+
+## Upgrades that are already history
+
+`owners/` is only read. An upgrade of protocol 5 counts as tried, dropped or undone only if the state, a header or the history archive shows it. The state alone does so for the latest migration, for an upgrade that brought a new layout, and for a module that never ran.
+The rest is refused, which is new in one case: new rules between two migrations, on a node that no longer has that header anywhere.
+
+What cannot be known stays as it was. A tried upgrade of protocol 5 rests on the trial's word, and an upgrade of protocol 4 without a file is taken to have moved nothing. To refuse those would hide every member's history on every chain.
+
+## Checks
+
+`engine/tests/engine/owners.rs`, `server/src/routes/feed/owner_tests.rs` and `tests/test_handovers.py`.
+The outside script for the missed repair needs a repair that changes an owner, which now parks. It was run with `marrow-v2-hand-over` in its place, and unchanged with validators on 0.8.0 and the follower on this release.
