@@ -122,10 +122,23 @@ impl OwnerCheck {
     }
 
     /// Whether the converter with this number may make `new` of an `old` item, and what that adds to its weight.
-    #[inline]
+    #[inline(always)]
     pub fn allows(&mut self, converter: usize, old: &Item<'_>, new: &[u8]) -> Result<(u64, bool), Fault> {
-        let duty = self.duties[converter];
-        if old.entry.is_some() || duty == Duty::Unchecked || old.is_settings() {
+        match (&self.readers, self.duties[converter]) {
+            _ if old.entry.is_some() => Ok((0, true)),
+            ([OwnerReader::At(was), OwnerReader::At(is)], Duty::Keeps)
+                if was.key_in(old.body) == is.key_in(new) =>
+            {
+                Ok((0, true))
+            }
+            (_, duty) => self.judge(duty, old, new),
+        }
+    }
+
+    /// The same for any header.
+    #[inline(never)]
+    fn judge(&mut self, duty: Duty, old: &Item<'_>, new: &[u8]) -> Result<(u64, bool), Fault> {
+        if duty == Duty::Unchecked || old.is_settings() {
             return Ok((0, true));
         }
         let (gas, [before, after]) = self.owners(old, new)?;

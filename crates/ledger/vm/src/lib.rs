@@ -22,6 +22,7 @@ mod lent;
 pub mod limits;
 mod machine;
 mod outcome;
+mod owner;
 mod places;
 mod postings;
 mod registers;

@@ -53,8 +53,7 @@ impl Runtime {
         let (image, idle) = (first.image(), Mutex::new(vec![first]));
         let hash = Hash::of(code);
         let buckets = buckets_of(&hash, &manifest);
-        // The first module is older than that section.
-        let owner_place = manifest.ownership.place.or(is_first_module(&hash).then_some(OwnerPlace::After(0)));
+        let owner_place = crate::owner::owner_place(&hash, &manifest);
         Ok(Self(Arc::new(Compiled {
             hash,
             manifest,

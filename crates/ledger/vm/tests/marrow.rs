@@ -312,3 +312,22 @@ fn a_batch_names_the_kinds_inside_it() {
     assert_eq!(v1.kinds(r#" {"\u0074ransfer": {"open": 1}}"#).unwrap(), ["transfer"]);
     assert_eq!(v1.kinds(r#""tick""#).unwrap(), ["tick"]);
 }
+
+#[test]
+fn the_host_finds_the_key_that_a_released_modules_row_gives_as_its_owner() {
+    let released = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../runtimes/released");
+    let files = [".", "0.6.0", "0.7.0"].into_iter().flat_map(|it| released.join(it).read_dir().unwrap());
+    let is_marrow = |it: &std::fs::DirEntry| it.file_name().to_string_lossy().starts_with("marrow-v");
+    let files = Vec::from_iter(files.map(Result::unwrap).filter(is_marrow));
+    assert_eq!(files.len(), 14);
+    for file in files {
+        let runtime = Runtime::compile(&std::fs::read(file.path()).unwrap()).unwrap();
+        let (mut module, mut header) = (runtime.instance().unwrap(), None::<Vec<u8>>);
+        let account = json!({"account": "a", "owner": OWNER, "balance": u64::MAX});
+        for row in [account, json!({"account": "a", "hold": 1, "amount": 5})] {
+            let body = module.import(header.as_deref(), &row.to_string()).unwrap().result.unwrap().header;
+            assert_eq!(runtime.owner_place().unwrap().key_in(&body), Some(&OWNER.0), "{file:?}");
+            header = Some(body);
+        }
+    }
+}

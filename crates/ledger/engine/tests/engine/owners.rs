@@ -97,7 +97,9 @@ fn a_conversion_that_changes_an_owner_parks_the_account_for_reads_payments_and_t
 
 #[test]
 fn modules_that_earlier_releases_built_are_checked_by_their_rows() {
-    for (name, count) in [("../released/faulty/marrow-v2-mirrored", 3), ("../released/0.7.0/marrow-v2", 0)] {
+    for (name, count) in
+        [("../released/faulty/marrow-v2-mirrored", 3), ("../released/faulty/marrow-v2-mint", 0)]
+    {
         let mut chain = Chain::new(&accounts(3, 2));
         chain.prepare(name);
         chain.sweep();

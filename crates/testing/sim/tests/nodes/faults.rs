@@ -385,3 +385,26 @@ fn two_of_four_mend_ruined_consensus_storage_although_the_chain_needs_them() {
         cluster.all_vote(ALL).await;
     });
 }
+
+#[test]
+fn every_validator_lists_the_same_changes_of_owner_after_a_power_cut_and_a_lost_disk() {
+    simulate(1, async |cluster| {
+        let code = include_bytes!("../../../../../runtimes/dist/faulty/marrow-v2-hand-over.wasm");
+        let enactment = cluster.authorize(code, true).await;
+        cluster.reach(enactment + 1, ALL).await;
+        cluster.crash_all(ALL).await;
+        cluster.start_all(ALL).await;
+        cluster.reach(enactment + 2, ALL).await;
+        assert_eq!(cluster.phase(0), Some(Phase::Migrating));
+        cluster.crash(3).await;
+        cluster.wipe(3);
+        comes_back(cluster).await;
+        cluster.until("finished", || ALL.iter().all(|&it| cluster.phase(it) == Some(Phase::Finished))).await;
+        let former = stepwise_sim::cluster::member().public();
+        for &index in ALL {
+            let state = cluster.node(index).serving().unwrap();
+            let listed = state.handed_over(&former, enactment).map(Result::unwrap).count();
+            assert_eq!(listed as u64, stepwise_sim::cluster::ACCOUNTS);
+        }
+    });
+}
