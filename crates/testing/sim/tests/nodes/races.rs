@@ -75,7 +75,7 @@ impl Source for Late {
 }
 
 /// A peer on a bad line. It gives its tip once, and the blocks up to that tip only after `hang`.
-/// Nothing else gets through until the line is mended.
+/// Nothing else but attestations gets through until the line is mended.
 struct Fading {
     host: Host,
     node: Node,
@@ -90,6 +90,7 @@ impl Source for Fading {
         async move {
             match (self.node.answer(request).await, self.told.get()) {
                 (answer, _) if self.is_mended.load(Ordering::Relaxed) => Ok(answer),
+                (answer @ Response::Attestations(_), _) => Ok(answer),
                 (Response::Tip(Some(tip)), None) => {
                     self.told.set((tip.header.height, self.host.elapsed())).unwrap();
                     Ok(Response::Tip(Some(tip)))
