@@ -176,7 +176,7 @@ impl Peers {
     async fn speaks_for_0_8_0(&self, peer: Peer, epochs: &Epochs) -> bool {
         let state = self.data().and_then(|data| data.state());
         let rules = state.map_or(self.genesis().params.protocol.rules(), |state| Ok(state.rules()));
-        if !rules.is_ok_and(|rules| !rules.raises_itself) {
+        if !rules.is_ok_and(|rules| !rules.attests_terms) {
             return false;
         }
         let Ok(Response::Tip(Some(tip))) = self.ask(peer, Request::Tip).await else { return false };
