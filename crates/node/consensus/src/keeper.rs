@@ -94,9 +94,12 @@ impl Keeper {
     }
 
     async fn fetch(&self) {
-        if let Ok(mark) = self.ask(|| self.witness.read()).await {
-            self.signer.lock().found(mark);
+        let Ok(mark) = self.ask(|| self.witness.read()).await else { return };
+        if mark.as_ref().is_some_and(|mark| mark.is_vouched) {
+            let Ok(place) = self.ask(|| self.witness.recall()).await else { return };
+            self.signer.lock().recalled(place);
         }
+        self.signer.lock().found(mark);
     }
 
     /// Asks until the witness answers. One lost request is no trouble yet.

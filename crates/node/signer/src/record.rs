@@ -1,7 +1,7 @@
 //! What a home says of its own votes. It may be an old home, so this only ever restricts a mark, unless an operator vouches.
 
-use crate::{Joins, Mark, Past};
-use stepwise_trust::Term;
+use crate::{Joins, MARGIN, Mark, Past, Place};
+use stepwise_trust::{Committee, Term};
 
 /// A home's vote record, for the last term that it entered.
 #[derive(Clone, Debug, Default)]
@@ -34,6 +34,16 @@ pub enum Refusal {
 }
 
 impl Recorded {
+    /// Whether this record of a term lacks votes that a mark has had. A power cut can take the last vote from a journal after
+    /// the witness has it, though before it left, so the last views do not count.
+    pub(crate) fn is_well_behind(&self, committee: &Committee, place: &Place) -> bool {
+        let (ours, theirs) = (committee.term(), Term { epoch: place.epoch, recoveries: place.recoveries });
+        let is_same_branch = place.branch == committee.branch();
+        let is_earlier = if is_same_branch { theirs < ours } else { committee.descends_from(place.branch) };
+        let voted = if is_same_branch && theirs == ours { self.voted } else { 0 };
+        !is_earlier && place.voted > voted + MARGIN
+    }
+
     /// Whether an operator may vouch for the home, while its witness holds `mark`.
     pub fn check_word(&self, mark: Option<&Mark>) -> Result<(), Refusal> {
         self.complete_from.ok_or(Refusal::NeverVoted)?;

@@ -1,6 +1,6 @@
 //! The keeper of a mark, and what operators do with one.
 
-use crate::{Mark, Past};
+use crate::{Mark, Past, Place};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -31,6 +31,11 @@ pub trait Witness: Send + Sync {
         expected: Option<&'a Mark>,
         new: Option<&'a Mark>,
     ) -> BoxFuture<'a, Result<(), WitnessError>>;
+
+    /// A place that its disk says the mark has had. That may be long ago, so it can only speak against a word.
+    fn recall(&self) -> BoxFuture<'_, Result<Option<Place>, WitnessError>> {
+        Box::pin(async { Ok(None) })
+    }
 
     /// Whether it is another node, so that the mark outlasts a reboot of the validator's machine.
     fn is_remote(&self) -> bool {

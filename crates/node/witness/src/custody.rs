@@ -12,7 +12,7 @@ use crate::{
 use futures::future::BoxFuture;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use stepwise_home::Home;
-use stepwise_signer::{Mark, Witness, WitnessError};
+use stepwise_signer::{Mark, Place, Witness, WitnessError};
 use stepwise_state::OsDisk;
 use stepwise_types::{Hash, SecretKey, Signature};
 use tokio::sync::Mutex;
@@ -362,6 +362,13 @@ impl Witness for Custody {
                 self.words.lock().use_up(Saying::Latest);
             }
             Ok(())
+        })
+    }
+
+    fn recall(&self) -> BoxFuture<'_, Result<Option<Place>, WitnessError>> {
+        Box::pin(async {
+            let Some(remote) = &self.state.lock().await.remote else { return Ok(None) };
+            remote.recall().await
         })
     }
 

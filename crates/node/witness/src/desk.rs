@@ -3,6 +3,7 @@
 use crate::{
     Custody, Memory, Wards,
     clock::WardClocks,
+    last_votes::LastVotes,
     slot::{Owner, Slot},
     wire::{Answer, Ask, Claim, Keep, KeepClock, Outcome, Reply, Request},
 };
@@ -14,7 +15,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use stepwise_signer::Mark;
+use stepwise_signer::{Mark, Past};
 use stepwise_types::{
     Hash, PublicKey, SecretKey,
     api::{Cause, Problem},
@@ -30,6 +31,7 @@ pub struct Desk {
     is_validator: IsValidator,
     on_service: Box<dyn Fn(PublicKey) + Send + Sync>,
     custody: Option<Arc<Custody>>,
+    last_votes: LastVotes,
     /// Opened by the first request, since most nodes are nobody's witness.
     keeper: Mutex<Option<Keeper>>,
 }
@@ -68,6 +70,7 @@ impl Desk {
             is_validator: Box::new(is_validator),
             on_service: Box::new(drop),
             custody,
+            last_votes: LastVotes::read(home),
             keeper: Mutex::default(),
         }
     }
@@ -75,6 +78,11 @@ impl Desk {
     /// Has `hear` told of each validator whose mark it stores.
     pub fn telling(self, hear: impl Fn(PublicKey) + Send + Sync + 'static) -> Self {
         Self { on_service: Box::new(hear), ..self }
+    }
+
+    /// Writes to the disk how far its validators have voted. Call it every few seconds, and not while answering.
+    pub fn store_last_votes(&self) -> std::io::Result<()> {
+        self.last_votes.store()
     }
 
     /// Answers the body of a request.
@@ -96,7 +104,13 @@ impl Desk {
             {
                 self.keep_clock(&ask, since_boot)?
             }
-            Ask::Keep(..) | Ask::KeepClock(..) => {
+            Ask::Recall(keep, signature)
+                if Claim::Keep(&keep).is_signed(&keep.owner.identity, &signature) =>
+            {
+                let key = self.keeper_for(&mut self.keeper.lock(), keep.owner)?.0.key.clone();
+                (Answer::Recalled(self.last_votes.of(keep.owner)), key)
+            }
+            Ask::Keep(..) | Ask::KeepClock(..) | Ask::Recall(..) => {
                 return Err(refusal(Cause::BadSignature, "the mark's owner did not sign the request"));
             }
             Ask::Greet => custody()?.greeting(),
@@ -165,6 +179,9 @@ impl Desk {
                     && !matches!(self.memory.path().try_exists(), Ok(false))
                 {
                     return Err(failure(error));
+                }
+                if let Some(Mark { past: Past::In(place), .. }) = swap.new {
+                    self.last_votes.note(keep.owner, place);
                 }
                 challenge = Hash(rand::random());
                 keeper.marks.insert(name, (swap.new.clone(), challenge));

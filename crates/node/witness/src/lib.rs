@@ -10,6 +10,7 @@ pub mod commands;
 mod custody;
 mod desk;
 mod first;
+mod last_votes;
 mod line;
 mod machine;
 mod memory;

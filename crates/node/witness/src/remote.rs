@@ -6,7 +6,7 @@ use crate::{
     unusable,
     wire::{self, Answer, Ask, Claim, Keep, Outcome},
 };
-use stepwise_signer::{Mark, WitnessError};
+use stepwise_signer::{Mark, Place, WitnessError};
 use stepwise_types::{Hash, PublicKey, SecretKey};
 
 const KEYLESS: &str = "config.toml names a witness but no `witness_key`. Set it to the key that `stepwise node witness \
@@ -68,6 +68,20 @@ impl Remote {
         match self.ask(Some(swap.clone())).await? {
             Outcome::Swapped => Ok(()),
             _ => Err(WitnessError::Conflict),
+        }
+    }
+
+    /// How far the witness's disk says that the validator has voted. A witness of 0.8.0 has no such record.
+    pub async fn recall(&self) -> Result<Option<Place>, WitnessError> {
+        let keep = Keep { owner: self.owner, challenge: Hash::default(), swap: None };
+        let signature = Claim::Keep(&keep).sign(&self.identity);
+        match wire::exchange(&*self.client, Ask::Recall(keep, signature)).await {
+            Ok(wire::Reply { answer: Answer::Recalled(place), signer, .. }) if Some(signer) == self.key => {
+                Ok(place)
+            }
+            Ok(_) => Err(wire::improper(&*self.client)),
+            Err(error) if error == crate::line::unreadable(self.client.url()) => Ok(None),
+            Err(error) => Err(error),
         }
     }
 

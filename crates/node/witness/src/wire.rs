@@ -9,7 +9,7 @@ use crate::{
     unusable,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use stepwise_signer::{Mark, WitnessError};
+use stepwise_signer::{Mark, Place, WitnessError};
 use stepwise_types::{Hash, PublicKey, SecretKey, Signature, encode};
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -30,6 +30,8 @@ pub enum Ask {
     Tell { saying: Saying, nonce: Hash, signature: Signature },
     /// A validator reads the clock that its witness keeps for it, or sets it. 0.8.0 cannot read this.
     KeepClock(KeepClock, Signature),
+    /// A validator asks how far the witness's disk says that it has voted. 0.8.0 cannot read this.
+    Recall(Keep, Signature),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -75,6 +77,8 @@ pub enum Answer {
     Validator { chain_id: Hash, run: Hash, lacks_mark: bool },
     /// The validator's clock shows `since_boot_ms` plus `offset_ms`.
     Clock { since_boot_ms: u64, offset_ms: Option<i64>, challenge: Hash },
+    /// Answers [`Ask::Recall`].
+    Recalled(Option<Place>),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -3,11 +3,14 @@
 use crate::{log, process::stop_requested};
 use anyhow::Context;
 use sd_notify::NotifyState;
-use std::sync::Arc;
+use std::{sync::Arc, thread, time::Duration};
 use stepwise_home::{Config, Home, WitnessHome, witness_key};
 use stepwise_node::Node;
 use stepwise_witness::{Custody, Desk, Memory, Wards};
 use tokio::{net::TcpListener, runtime};
+
+/// How much of its validators' voting a witness's disk may lack.
+const STORE_PAUSE: Duration = Duration::from_secs(2);
 
 /// The desk of a follower, or of the validator with this custody.
 pub fn desk(
@@ -23,7 +26,22 @@ pub fn desk(
         chain_id == node.chain_id() && (is_founder || has_seat)
     })
     .telling(move |ward| told.has_witnessed(ward));
-    Ok(Arc::new(move |body| desk.answer(body)))
+    Ok(staffed(desk))
+}
+
+/// Gives a desk a thread that writes its validators' last votes to the disk.
+fn staffed(desk: Desk) -> stepwise_server::Desk {
+    let desk = Arc::new(desk);
+    let kept = Arc::downgrade(&desk);
+    thread::spawn(move || {
+        while let Some(stored) = kept.upgrade().map(|desk| desk.store_last_votes()) {
+            if let Err(error) = stored {
+                tracing::warn!(%error, "could not store the last votes of its validators");
+            }
+            thread::sleep(STORE_PAUSE);
+        }
+    });
+    Arc::new(move |body| desk.answer(body))
 }
 
 /// Runs a node that is only a witness, until a signal stops it.
@@ -42,7 +60,7 @@ pub fn run_witness(home: &WitnessHome, stop_with_stdin: bool) -> anyhow::Result<
         let _ = sd_notify::notify(&[NotifyState::Ready]);
         tokio::select! {
             () = stopped => Ok(()),
-            ended = stepwise_server::serve_witness(Arc::new(move |body| desk.answer(body)), move || wards.has_any(), listener, rate) => Ok(ended?),
+            ended = stepwise_server::serve_witness(staffed(desk), move || wards.has_any(), listener, rate) => Ok(ended?),
         }
     })
 }

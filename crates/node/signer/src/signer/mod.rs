@@ -44,6 +44,8 @@ pub struct Signer {
     is_current: bool,
     unreleased: Option<String>,
     defers_word: bool,
+    /// See [`crate::Witness::recall`].
+    recalled: Option<Place>,
     /// The latest term that the node has named.
     known: Option<Committee>,
     sitting: Option<Sitting>,
@@ -102,8 +104,20 @@ impl Signer {
     /// A signer that has yet to read its witness.
     pub fn new(keys: Keys, chain_id: Hash) -> Self {
         let (identity, custody, joins) = (keys.identity.public(), Custody::default(), Joins::default());
-        let (is_current, unreleased, defers_word, known, sitting) = Default::default();
-        Self { keys, identity, chain_id, custody, joins, is_current, unreleased, defers_word, known, sitting }
+        let (is_current, unreleased, defers_word, recalled, known, sitting) = Default::default();
+        Self {
+            keys,
+            identity,
+            chain_id,
+            custody,
+            joins,
+            is_current,
+            unreleased,
+            defers_word,
+            recalled,
+            known,
+            sitting,
+        }
     }
 
     /// Notes what the witness holds.

@@ -112,16 +112,23 @@ impl Signer {
 
     /// Why an operator's word for this home would be ignored.
     pub fn word_refusal(&self) -> Option<Refusal> {
-        self.sitting.as_ref()?.recorded.check_word(self.custody.wanted()).err()
+        let Sitting { committee, recorded, .. } = self.sitting.as_ref()?;
+        let lacks_vote = self.recalled.is_some_and(|place| recorded.is_well_behind(committee, &place));
+        recorded.check_word(self.custody.wanted()).err().or(lacks_vote.then_some(Refusal::LacksVote))
+    }
+
+    /// Notes the answer of [`crate::Witness::recall`]. It must come before the word that it is to check.
+    pub fn recalled(&mut self, place: Option<Place>) {
+        self.recalled = place;
     }
 
     /// Makes a mark from the vote record, if an operator has vouched for it.
     fn take_word(&mut self) {
         let Some(mark) = self.custody.wanted().filter(|mark| mark.is_vouched) else { return };
         let (committee, recorded) = (&self.sitting().committee, &self.sitting().recorded);
-        let (past, number) = match recorded.check_word(Some(mark)) {
-            Ok(()) if self.defers_word && mark.past == Past::Unknown => return,
-            Ok(()) => {
+        let (past, number) = match self.word_refusal() {
+            None if self.defers_word && mark.past == Past::Unknown => return,
+            None => {
                 tracing::info!("an operator has vouched for this home");
                 let (voted, finalized) = (recorded.voted, recorded.finalized);
                 let floor =
@@ -133,7 +140,7 @@ impl Signer {
                 let place = Place { voted, finalized, floor, horizon, ..Place::start(committee) };
                 (Past::In(place), self.joins.number(&self.identity))
             }
-            Err(refusal) => {
+            Some(refusal) => {
                 tracing::warn!("ignored an operator's word: {refusal}");
                 (mark.past, mark.number)
             }

@@ -86,10 +86,10 @@ impl Cluster {
         self.sites[index].backup()
     }
 
-    /// Restores a stopped validator's disks, and loses its mark.
+    /// Restores a stopped validator's disks, and loses its mark with its witness's latest record of that.
     pub fn put_back(&mut self, index: usize, backup: &Backup) {
         self.sites[index].restore(backup);
-        self.lose_mark(index);
+        self.sites[index].witness().set(None);
     }
 
     /// Restores its disks and its mark, as if it went back to a machine that it had left at that time.

@@ -61,6 +61,12 @@ impl Shelf {
         self.slot.put(mark.as_ref()).expect(USABLE);
     }
 
+    /// Empties it. A remote witness's disk keeps the last votes.
+    pub fn reboot(&self) {
+        self.desk.lock().iter().for_each(|desk| desk.store_last_votes().expect(USABLE));
+        self.set(None);
+    }
+
     /// What a remote witness replies.
     pub(super) fn answer(&self, body: &[u8], since_boot: Duration) -> Result<Vec<u8>, WitnessError> {
         let start = || Desk::new(&self.folder, self.memory.clone(), None, |_, _| false);

@@ -83,7 +83,7 @@ impl Cluster {
 
     /// Empties a validator's witness, as a reboot of that machine does.
     pub fn lose_mark(&self, index: usize) {
-        self.sites[index].witness().set(None);
+        self.sites[index].witness().reboot();
     }
 
     /// Demands that these running validators, which lack marks, neither vote nor serve before a quorum of them has been

@@ -98,7 +98,7 @@ impl Run {
         witness.set_down(true);
         self.impose(NOW..time, Effect::WitnessDown(site));
         if reboots {
-            witness.memory.set(None);
+            witness.memory.reboot();
             self.forget_word(site);
         }
     }

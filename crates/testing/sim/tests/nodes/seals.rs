@@ -351,6 +351,21 @@ fn a_quorums_false_word_forks_nothing_while_no_later_block_is_in_reach() {
 }
 
 #[test]
+fn no_word_for_an_image_counts_while_its_rebooted_witness_has_its_disk() {
+    simulate(7, async |cluster| {
+        let restore = |cluster: &mut Cluster, index: usize, backup: &Backup| {
+            cluster.sites[index].restore(backup);
+            cluster.lose_mark(index);
+        };
+        lose(cluster, 4, &[], restore).await;
+        take_no_word(cluster, ALL).await;
+        for &index in ALL {
+            assert!(cluster.node(index).health().vouch_refusal.unwrap().contains("lacks a vote"));
+        }
+    });
+}
+
+#[test]
 fn a_true_word_counts_although_the_only_holder_of_the_last_block_is_off() {
     simulate(6, async |cluster| {
         let (others, follower) = (&[1, 2, 3], follower_of_one(cluster));
