@@ -17,6 +17,7 @@ from harness import (
     eventually,
     fetch,
     follower,
+    own_ports,
     plant_disagreement,
     running,
     stop,
@@ -113,13 +114,16 @@ def test_a_named_node_below_the_end_must_be_on_its_history(
     site.run("devnet", "down", "--dir=net")
     stop(folder / "rival")
 
-    # Backups that are vouched for on other machines fork the chain. The followers' upstream node stays off.
+    # Backups that are vouched for on other machines fork the chain. The followers' upstream node stays away.
     monkeypatch.setenv("STEPWISE_MEMORY_DIR", empty_memory)
     backups = [folder / f"backup/node{index}" for index in (1, 2, 3)]
     site.start(*backups, folder / "rival", folder / "behind")
     eventually("their states", lambda: all(map(is_open_to_a_word, live)))
     site.tell(backups, "vouch")
-    site.go_on(1, past=eventually("its height", lambda: height_of(rival)))
+    # The words wait for its answer, so it runs for a while where no follower finds it.
+    aside = [PROGRAM, "node", "--home", folder / "backup/node0", "--api", f"127.0.0.1:{own_ports(1)[0]}"]
+    with running(aside, folder / "aside.log"):
+        site.go_on(1, past=eventually("its height", lambda: height_of(rival)))
     site.run("snapshot", "save", "--node", live[0], "--out=last")
 
     for ended in [site.draft([*live, rival]), site.succeed("--node", rival, "--accept-loss")]:

@@ -330,9 +330,10 @@ def test_a_quorum_that_was_moved_goes_on_once_operators_release_and_vouch(devnet
         machines.start(home)
         eventually("its state", lambda api=api: node(api).get("applied_height"))
         assert machines.node("vouch", home, "--receipt", receipt).returncode == 0
+    machines.start(devnet.homes[3])
     goes_on(apis, height)
 
-    for home in new:
+    for home in [*new, devnet.homes[3]]:
         stop(home)
     machines.start(*old)
     for api in apis:
