@@ -44,6 +44,7 @@ The proof was that both histories verify. But a recovery moves a quorum's marks,
 We first treated newcomers as followers, and two tests of recoveries near a change of validators failed: a draft needs the newcomers' testimony when no marks are left. So a newcomer also accepts a quorum of validators that say, over its own links, that they know no later term. An abandoned branch has one only if a quorum of old homes still runs.
 
 An answer lasts as long as a node may be stale, and is renewed in the background. So a running follower gets a chain's last block even if the quorum is gone a moment later. One that starts during a stall waits.
+Our first version remembered only the time of an answer. A rereading showed that the answer of a recovery's term, which the follower had not yet stored, then let in the blocks that this recovery gave up. So an answer counts only for terms that lead through its own.
 Terms are taken on the same condition. So a stale upstream node's handover is never stored, which ends [that halt](../bugs/recovery/one-stale-upstream-halts-empty-follower.md).
 
 Validators of 0.8.0 sign nothing, and a liar can pose as one. So the first two options together stand in, but only while the node's own state, or else its genesis document, is below protocol 6.

@@ -45,7 +45,7 @@ impl Peers {
         let Some((peer, tip)) = self.abandoned(&self.epochs()).await else { return Ok(false) };
         let (term, Some(theirs)) = (kept.term(), self.all_terms_of(peer).await) else { return Ok(false) };
         let Some(live) = self.graft(kept, theirs, tip).await else { return Ok(false) };
-        if self.confirm_terms_of(peer, live.clone()).await.is_err() {
+        if self.confirm_terms_of(peer, live.clone(), &[]).await.is_err() {
             return Ok(false);
         }
         self.blocking(move |_| data.change_branch(term, live.clone(), || before(term, &live))).await?;

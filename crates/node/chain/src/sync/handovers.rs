@@ -17,6 +17,8 @@ const ASKED_PEERS: usize = 16;
 /// How long the others have, once one peer has answered.
 const STRAGGLER_PATIENCE: Duration = Duration::from_secs(1);
 
+pub(super) const UNRELATED: &str = "its handovers do not follow from the known validators";
+
 /// Signed recoveries that a peer has taken, and that it shows no sealed block of.
 pub struct Proposal {
     peer: Peer,
@@ -123,7 +125,7 @@ impl Peers {
             };
             self.check_shares_loss(peer, Height::MAX).await?;
             self.check_is_no_older(peer).await?;
-            self.confirm_terms_of(peer, self.epochs()).await?;
+            self.confirm_terms_of(peer, self.epochs(), &handovers).await?;
             if shown.is_none()
                 && handovers.iter().any(|handover| handover.recovery().is_some())
                 && let Ok(Response::Tip(tip)) = self.ask(peer, Request::Tip).await
@@ -140,7 +142,7 @@ impl Peers {
                 Ok(_) if self.epochs().term() > known => {}
                 Ok(proposed) if !proposed.is_empty() => return Ok(proposed),
                 Ok(_) | Err(Error::Refused(_)) => {
-                    return Err(Miss::False("its handovers do not follow from the known validators"));
+                    return Err(Miss::False(UNRELATED));
                 }
                 Err(error) => return Err(error.into()),
             }

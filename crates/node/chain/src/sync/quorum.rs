@@ -5,9 +5,10 @@
 
 use super::{
     Peers, Request, Response,
+    handovers::UNRELATED,
     peers::{Attempt, Miss, Peer},
 };
-use crate::{Epochs, Error, Result};
+use crate::{Epochs, Error, Handover, Result};
 use futures::{FutureExt, StreamExt, future::ready, stream::FuturesUnordered};
 use std::{collections::VecDeque, convert::Infallible, time::Duration};
 use stepwise_trust::{Attestation, Challenge, Committee, Tenure, Term};
@@ -34,8 +35,9 @@ pub(super) struct Freshness {
     /// Tools demand nothing, since they must read a stopped chain too.
     is_demanded: bool,
     identity: Option<PublicKey>,
-    /// When the last challenge was put that was met.
-    confirmed: Option<Duration>,
+    /// The term of the last challenge that was met, and when that was put. It says nothing for terms that do not lead
+    /// through that one: their blocks may be those that it gave up.
+    confirmed: Option<(Hash, Duration)>,
     /// When a challenge last failed, if none was met since.
     failed: Option<Duration>,
     /// When such failures began, or were last logged.
@@ -63,9 +65,10 @@ impl Peers {
 
     fn needs_confirmation(&self, epochs: &Epochs) -> bool {
         let (confirmed, lifetime) = (self.freshness().confirmed, stale_after(self.block_time()));
-        self.data().is_some()
-            && self.is_outsider(epochs)
-            && confirmed.is_none_or(|asked| self.host().elapsed() > asked + lifetime)
+        let covers = |(term, asked): (Hash, Duration)| {
+            self.host().elapsed() <= asked + lifetime && epochs.tenures().any(|it| it.committee.id() == term)
+        };
+        self.data().is_some() && self.is_outsider(epochs) && !confirmed.is_some_and(covers)
     }
 
     /// Fails with [`Error::Retry`] unless the node may take what the known terms have sealed. It may learn later ones.
@@ -107,12 +110,20 @@ impl Peers {
         drop(self.require_in_order(reachable.take(most).collect(), attempt).await);
     }
 
-    /// Checks that the node may take a peer's terms, which go on from `known`.
-    pub(super) async fn confirm_terms_of(&self, peer: Peer, known: Epochs) -> Attempt<()> {
+    /// Checks that the node may take a peer's `handovers`, which go on from `known`.
+    pub(super) async fn confirm_terms_of(
+        &self,
+        peer: Peer,
+        known: Epochs,
+        handovers: &[Handover],
+    ) -> Attempt<()> {
         if !self.needs_confirmation(&known) {
             return Ok(());
         }
-        let theirs = self.terms_of(peer, known).await.ok_or(Miss::Behind)?;
+        let handovers = handovers.to_vec();
+        let offered =
+            self.blocking(move |_| known.extended(&handovers)).await.map_err(|_| Miss::False(UNRELATED))?;
+        let theirs = self.terms_of(peer, offered).await.ok_or(Miss::Behind)?;
         if self.is_outsider(&theirs) { self.challenge_through(peer, &theirs).await } else { Ok(()) }
     }
 
@@ -127,7 +138,7 @@ impl Peers {
             is_confirmed.then_some(()).ok_or(miss)?;
         }
         let mut freshness = self.freshness();
-        freshness.confirmed = freshness.confirmed.max(Some(asked));
+        freshness.confirmed = Some((challenge.term, asked));
         (freshness.failed, freshness.quiet_since) = (None, None);
         Ok(())
     }

@@ -345,6 +345,27 @@ fn a_lagging_follower_and_a_newcomer_that_reach_only_an_old_home_take_none_of_it
     });
 }
 
+/// The live node shows the recovery and its quorum, but no block that would make the follower store the recovery.
+#[test]
+fn the_answer_of_the_live_branch_lets_in_no_block_of_an_old_home() {
+    each_way(async |cluster, backups, _| {
+        cluster.grow(20).await;
+        cluster.crash(3).await;
+        let old = cluster.add(cluster.sites[3].folders.copy());
+        go_back(cluster, FOUNDERS, backups).await;
+        cluster.sites[0].misinform = Some(std::sync::Arc::new(|bytes| match Response::decode(&bytes) {
+            Ok(Response::Attestations(_) | Response::Handovers(_)) => bytes,
+            _ => stepwise_types::encode(&Response::Unavailable),
+        }));
+        let new = cluster.add(Folders::default());
+        (cluster.sites[new].settings.upstream, cluster.sites[old].settings.upstream) =
+            (vec![0, old], vec![0]);
+        cluster.start_all(&[old, new]).await;
+        cluster.pass(30 * BLOCK_TIME).await;
+        assert_eq!(cluster.held(new), 0, "it took a given-up block");
+    });
+}
+
 /// Validators of 0.8.0 attest nothing, and no chain has any once it is on protocol 6.
 #[test]
 fn an_upstream_nodes_word_stands_in_for_a_quorums_only_below_protocol_6() {
