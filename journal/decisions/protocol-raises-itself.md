@@ -44,6 +44,11 @@ Its sound `issue` and a faulty payment look alike, so 0.8.0 ran both. Protocol 6
 
 The pools' rule, that a decision since the draft must not have settled the same parsed JSON, became a rule of validity. A subject that hashes canonical JSON was the alternative, but it would miss a call that was decided before the raise. Until the raise, voters withhold their first vote.
 
+## What the tests showed
+
+Seed 17 of the simulated rolling update lost one accepted payment, 20 blocks after the raise. Its node was crashed 400 ms after accepting it, and the test's client never sent again, though a 202 promises no more. The client now does.
+The stored network of 0.4.0 expired its members' payments once it was raised, as the hold above intends. 0.8.0's follower stops one block before the raise is scheduled, and blames its upstream node for a false answer.
+
 ## What remains
 
 Between the last update and the raise, the old rules and their faults hold for one notice period. A network in which some validator is always away never raises itself, and needs the motion with `--leave-behind`.

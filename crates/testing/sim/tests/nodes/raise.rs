@@ -61,6 +61,8 @@ fn roll_under_faults(version: u32) {
                     cluster.split(&[&[victim], &others]);
                 } else {
                     cluster.crash(victim).await;
+                    // What only the victim had in memory is gone, so clients send again. None may run twice.
+                    cluster.node(others[0]).submit(cluster.accepted.clone()).await;
                 }
                 cluster.traffic(blocks, &others).await;
                 if is_cut {
