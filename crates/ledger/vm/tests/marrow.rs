@@ -323,7 +323,7 @@ fn the_host_finds_the_key_that_a_released_modules_row_gives_as_its_owner() {
     for file in files {
         let runtime = Runtime::compile(&std::fs::read(file.path()).unwrap()).unwrap();
         let (mut module, mut header) = (runtime.instance().unwrap(), None::<Vec<u8>>);
-        let account = json!({"account": "a", "owner": OWNER, "balance": u64::MAX});
+        let account = json!({"account": "a", "owner": OWNER, "balance": u32::MAX});
         for row in [account, json!({"account": "a", "hold": 1, "amount": 5})] {
             let body = module.import(header.as_deref(), &row.to_string()).unwrap().result.unwrap().header;
             assert_eq!(runtime.owner_place().unwrap().key_in(&body), Some(&OWNER.0), "{file:?}");
