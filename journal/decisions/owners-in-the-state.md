@@ -20,12 +20,25 @@ Under protocol 6 a conversion that changes an owner fails, as one that changes m
 An offset that the author writes would go stale with the first field that is added behind the owner, which the guide for authors does. So `#[derive(Stored)]` works it out from a mark on the field. A header with fields of varying size on both sides has no place, as in `marrow-jobs`.
 0.8.0 ignores the section, so the new modules run there too.
 
-MEASUREMENTS
+One program ran the same modules under protocol 5, which is 0.8.0's path, and under protocol 6, in turns, 101 times each. It used one thread of a busy 2.8 GHz Xeon and 10,000 accounts without holds, in memory. These are nanoseconds for an account or a payment, as best and median. Compare only within a row, since the machine's speed changed between them.
+
+| Work | Owners are read | Protocol 5 | Protocol 6 |
+|---|---|---|---|
+| Sweep from v1 to v2 | In place | 909, 994 | 917, 1,002 |
+| Fold from v2 to v3 | In place | 1,599, 1,665 | 1,636, 1,687 |
+| A transfer, without its signature | In place | 10,669, 12,583 | 10,357, 12,353 |
+| Sweep from v1 to v2 | From the new row | 620, 664 | 1,858, 1,945 |
+| Fold from v2 to v3 | From both rows | 980, 1,035 | 3,348, 3,425 |
+| A transfer | From four rows | 11,094, 17,819 | 16,334, 26,057 |
+| Sweep that hands over every account | In place | 563, 982 | 4,140, 7,552 |
+
+So the check costs 1 to 2% of a sweep with a place, and triples it with rows. A first version cost about 40 ns in place, since it copied both keys through the path that rows take.
+Rows make a payment half as dear again, and a chain raises its protocol by itself. So the host also knows the places of Marrow's released modules, by their hashes. The exports for calls are not weighed, as they were not under protocol 5.
 
 ## Rules that read owners differently
 
 An upgrade that keeps the layout converts nothing, so no check per item can run. To trust the trial would leave out repairs and records that are written after it. To refuse members the blocks before it would bring the old refusal back.
-So a layout's first module says who owns a header for as long as the layout lasts, as it does for the cells of registers. The trial also objects to rules that read another owner. The price is that a layout of 0.8.0 stays with rows until the next layout.
+So a layout's first module says who owns a header for as long as the layout lasts, as it does for the cells of registers. The trial also objects to rules that read another owner. The price is that an author's layout of 0.8.0 stays with rows until the next layout.
 
 ## Declared changes
 
