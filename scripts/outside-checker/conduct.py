@@ -23,7 +23,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from inject import ask
 from judge import GIANT, Json
 
-ENACTMENTS = {"v2": 14, "v3": 49}
+# What a trial of 20 million accounts takes on two cores, by the nodes' estimate.
+TRIAL_BLOCKS = 80
+ENACTMENTS = {"v2": 14 + TRIAL_BLOCKS, "v3": 49 + 2 * TRIAL_BLOCKS}
 NOTICE_BLOCKS = 8
 # Blocks after the fold's H. The first two must agree with inject.py.
 REPLACED_AT, NEWCOMER_VOTES_AT = 24, 44
@@ -168,7 +170,7 @@ def send() -> None:
     answer(OPTIONS.follower, "/v1/node")
     call("deploy found --dir hosts")
     await_block(1)
-    traffic = f"--keys genesis --snapshot genesis --rate {OPTIONS.rate} --seed 7 --duration 4000s"
+    traffic = f"--keys genesis --snapshot genesis --rate {OPTIONS.rate} --seed 7 --duration 5000s"
     with open("load.json", "w") as report:
         load = start(f"--json load {traffic} --record load.jsonl --node {','.join(urls())}", stdout=report)
 
@@ -176,7 +178,7 @@ def send() -> None:
     propose("v2", f"--items-per-block {OPTIONS.accounts // 5}")
     await_finish(2)
     fold = ENACTMENTS["v3"]
-    await_block(fold - NOTICE_BLOCKS - 6)
+    await_block(fold - TRIAL_BLOCKS - NOTICE_BLOCKS - 6)
     propose("v3")
     await_block(fold)
     status = status_when(

@@ -19,7 +19,10 @@ use rand::{
 };
 use rand_chacha::ChaCha8Rng;
 use std::{ops::Range, time::Duration};
-use stepwise_types::{Height, Phase, api::Status};
+use stepwise_types::{
+    Height, Phase,
+    api::{self, Status},
+};
 use tokio::time::sleep;
 
 const SOAK_KINDS: [Kind; 3] = [Kind::Kill, Kind::KillF, Kind::Leader];
@@ -228,10 +231,10 @@ fn soak_pace(items: u64, blocks: u64) -> Result<u64> {
     Ok(items / blocks)
 }
 
-/// Waits until the operators have authorized the upgrade.
+/// Waits until a quorum is ready for the upgrade. Before that it may lapse, and come again at another height.
 async fn authorized_height(cluster: &Cluster<'_>) -> Result<Height> {
     loop {
-        if let Some(upgrade) = cluster.status().await?.upgrade {
+        if let Some(upgrade) = cluster.status().await?.upgrade.filter(|it| it.stage >= api::Stage::Ready) {
             return Ok(upgrade.terms.height);
         }
         sleep(POLL).await;
