@@ -214,6 +214,30 @@ def test_vouching_for_a_running_backup_fails_if_its_witness_or_a_follower_knows_
         assert refused.returncode == 1 and "shown a final block" in refused.stderr, refused.stderr
 
 
+@pytest.mark.parametrize("devnet", [{"accounts": 50, "options": ["--witnesses"]}], indirect=True)
+def test_the_disk_of_a_rebooted_witness_stops_vouching_for_a_backup(devnet, machines):
+    home, api = devnet.homes[0], devnet.apis[0]
+    witness = Path(json.loads((devnet.folder / "net/devnet.json").read_text())["witnesses"][0]["home"])
+    goes_on(devnet.apis)
+    stop(home)
+    backup = shutil.copytree(home, devnet.folder / "backup")
+    machines.start(home)
+    goes_on(devnet.apis, goes_on(devnet.apis))
+    # The first write may have begun before those votes.
+    for _ in range(2):
+        stored = (witness / "last-votes").read_bytes()
+        eventually("a write", lambda stored=stored: (witness / "last-votes").read_bytes() != stored)
+    machines.cut_power(*devnet.homes, witness)
+    machines.start(witness, backup)
+    eventually("its state", lambda: node(api).get("applied_height"))
+    refused = machines.node("vouch", backup)
+    assert refused.returncode == 1 and "lacks a vote" in refused.stderr, refused.stderr
+    stop(backup)
+    machines.start(home)
+    eventually("its state", lambda: node(api).get("applied_height"))
+    assert machines.node("vouch", home).returncode == 0
+
+
 @pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
 def test_a_clients_checkpoint_stops_vouching_for_a_backup_even_after_a_restart(devnet, machines):
     home, api = devnet.homes[0], devnet.apis[0]

@@ -4,7 +4,7 @@ use super::{Cluster, console::Reception};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
-use stepwise_signer::{Mark, Past, Witness, WitnessError};
+use stepwise_signer::{Mark, Past, Place, Witness, WitnessError};
 use stepwise_types::PublicKey;
 
 /// A mark that a validator has sent to its witness.
@@ -61,6 +61,10 @@ impl Witness for Logged {
             has_voted: false,
         }));
         self.witness.swap(expected, new)
+    }
+
+    fn recall(&self) -> BoxFuture<'_, Result<Option<Place>, WitnessError>> {
+        self.witness.recall()
     }
 
     fn is_remote(&self) -> bool {
