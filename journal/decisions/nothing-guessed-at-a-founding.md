@@ -13,6 +13,8 @@ Import took one plain memo as proof that no memo in the file was escaped. A join
 | The same for JSON | Lost. JSON says what a backslash means, and a large file of right rows would need an option for one `C:\temp`. A JSON file is still refused if all of it may have been escaped a second time. One that is joined from such a source and a right one is read as JSON says |
 
 The cost is that a CSV file with the memo `C:\temp` needs `--memo-escapes none`. One with `C:\data` does not.
+A tool wrote 88 variants of two samples, as people save them. None was misread: 50 gave the same rows, 8 kept text that was changed on purpose, and 30 were refused with a cause.
+A kind that is mistyped in the row of held calls is taken as it stands, since the old chain may have had calls that the new one lacks. The report prints it.
 
 ## The operators' decisions
 
