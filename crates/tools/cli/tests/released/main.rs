@@ -243,7 +243,11 @@ fn check_files(version: &str, writes: u64) {
     };
     let mut right = rows(&fs::read(dir.join("rows.jsonl")).unwrap());
     right.extend((version == "0.7.0").then(|| KEYS_OF_0_7_0.to_owned()));
-    assert_eq!(rows(&export.stdout), right);
+    // The later chains have a changed block time and a way back, which blanks in the first row now note.
+    let note = format!("{}\t}}\n", " ".repeat(if version < "0.7.0" { 0 } else { 8 + 32 }));
+    let exported = String::from_utf8(export.stdout).unwrap();
+    assert!(exported.split_inclusive('\n').next().unwrap().ends_with(&note));
+    assert_eq!(rows(exported.replacen(&note, "\t}\n", 1).as_bytes()), right);
     if let Ok(balances) = fs::read(dir.join("balances.jsonl")) {
         let mut command = Command::new(env!("CARGO_BIN_EXE_stepwise"));
         let again = command.args(["snapshot", "balances", "snapshot"]).current_dir(dir).output().unwrap();
