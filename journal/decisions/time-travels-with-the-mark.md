@@ -37,7 +37,7 @@ On real processes, once each: a network of 0.8.0 was updated node by node, and r
 
 The first version gave the simulated operators no new step. Six tests that recover from old backups then stalled, which is how the last row came to need a line in the manual, a message from `recover apply` and a reason in `node ready`.
 
-`node vouch` now waits for the node's state before it gives the word. It first looked every 50 ms, so a test that kills the command within 16 ms no longer reached its subject.
+A test that kills `node vouch` at each of its first 16 ms no longer reached the word. The first guess blamed the command's wait for the node's state, and polling faster did not help. The test's rounds add up to over 5 minutes on a lone node, so the command rightly refused. Its operator now accepts the clock first.
 
 ## What it costs
 

@@ -17,6 +17,8 @@ fn a_vouch_that_is_killed_at_any_point_leaves_nothing_for_a_backup() {
         let latest = cluster.back_up(0);
         for millis in 0..16 {
             cluster.put_back(0, &latest);
+            // The rounds add up to a long outage, and no other clock runs.
+            cluster.accept_clocks(&[0], 0);
             cluster.start(0).await;
             let console = console(cluster, 0);
             cluster.host().timeout(Duration::from_millis(millis), console.vouch(LastWitness::Unknown)).await;
