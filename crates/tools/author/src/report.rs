@@ -96,14 +96,8 @@ impl Report {
             let Self { name, code_hash, has_schema, layout, manifest, .. } =
                 Self::of(old.to_vec(), Path::new(""))?;
             let misfit = misfit((layout, &manifest.registers), &self.manifest, Mode::Provisional);
-            self.one_way = match misfit {
-                None if self.manifest.reverts && self.converts_from == Some(layout) => {
-                    stepwise_offline::unchecked_return(old, &self.code)
-                        .map_err(|why| Refused(why.to_string()))?
-                }
-                misfit => misfit.filter(|_| self.manifest.reverts),
-            };
-            self.reverts = self.manifest.reverts && self.one_way.is_none();
+            self.reverts = self.manifest.reverts && misfit.is_none();
+            self.one_way = misfit.filter(|_| self.manifest.reverts);
             self.replaces = Some(Replaced { name, code_hash, has_schema });
         }
         self.review = Some(review(old, &self.code).map_err(Refused)?);
@@ -157,6 +151,16 @@ impl Report {
         refuse("the module fails its own examples", self.review.iter().flat_map(|review| &review.failed))
     }
 
+    /// After a review, finds out whether a return to `old` could change a field unseen. It compiles both modules again.
+    pub fn review_way_back(&mut self, old: &[u8]) -> Result<(), Refused> {
+        if self.reverts && self.converts_from == Some(crate::check(old).map_err(Refused)?.layout) {
+            let unchecked = stepwise_offline::unchecked_return(old, &self.code);
+            self.one_way = unchecked.map_err(|why| Refused(why.to_string()))?;
+            self.reverts = self.one_way.is_none();
+        }
+        Ok(())
+    }
+
     /// Fails if its inverse does not fit the module that it replaces, or could not be checked.
     pub fn way_back_holds(&self) -> Result<(), Refused> {
         self.one_way.as_ref().map_or(Ok(()), |why| Err(Refused(format!("it cannot be provisional: {why}"))))
@@ -166,7 +170,8 @@ impl Report {
         let mut effect = chain.effect(&self.manifest).map_err(Refused)?;
         effect.extend(chain.loss_of_way_back(&self.manifest).map(|warning| format!("\n{warning}")));
         self.effect = Some(effect);
-        self.review(Some(old))
+        self.review(Some(old))?;
+        self.review_way_back(old)
     }
 
     fn write_way_back(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -233,9 +233,11 @@ impl Check {
         chain: Option<&Governance>,
     ) -> Result<(), Refused> {
         new.review(old)?;
+        let opens_way_back = terms.mode == Mode::Provisional && !terms.skip_trial;
+        old.filter(|_| opens_way_back).map_or(Ok(()), |old| new.review_way_back(old))?;
         new.accepted.clone_from(&self.accept);
         note(&new);
-        if terms.mode == Mode::Provisional && !terms.skip_trial {
+        if opens_way_back {
             new.way_back_holds()?;
         }
         let may_differ = terms.skip_trial || chain.is_some_and(|it| is_rollback(it, new.code_hash));
