@@ -48,7 +48,8 @@ Our first version remembered only the time of an answer. A rereading showed that
 Terms are taken on the same condition. So a stale upstream node's handover is never stored, which ends [that halt](../bugs/recovery/one-stale-upstream-halts-empty-follower.md).
 
 Validators of 0.8.0 sign nothing, and a liar can pose as one. So the first two options together stand in, but only while the node's own state, or else its genesis document, is below protocol 6.
-That leaves one gap on a chain that was founded below protocol 6: a lying upstream node can feed an empty follower a branch whose last block is under an hour old. Headers do not name their protocol, so closing it needs a proof from the offered state.
+That leaves one gap on a chain that was founded below protocol 6: a lying upstream node can feed an empty follower a branch whose last block is under an hour old. Headers do not name their protocol, so closing it needs a proof from the offered state, which was not built. Its test is `known_issue_a_liar_gives_an_empty_follower_no_given_up_block_on_a_chain_of_0_8_0`.
+A node whose key had a seat on the abandoned branch is exempt, and can still fetch that branch from an old home. It neither serves nor votes there.
 
 ## False words (K17, K18, clones)
 

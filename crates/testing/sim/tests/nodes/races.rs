@@ -16,9 +16,9 @@ use stepwise_consensus::{Ancestors, App, Wait};
 use stepwise_engine::State;
 use stepwise_host::Host;
 use stepwise_node::{Node, Reply, Role, Unavailable, Upstream, Validator};
-use stepwise_sim::cluster::{BLOCK_TIME, Cluster, Folders, keys, member, simulate};
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, Folders, keys, member, simulate, simulate_on};
 use stepwise_types::{
-    Height, RosterChange, SecretKey, Transaction,
+    Height, Protocol, RosterChange, SecretKey, Transaction,
     governance::{Action, Message},
 };
 
@@ -158,6 +158,52 @@ fn a_state_is_kept_when_the_pruned_blocks_have_come_another_way() {
         deliver(cluster, &node, from, tip).await;
         cluster.until("served", || node.serving().is_ok_and(|state| state.height() == tip)).await;
     });
+}
+
+/// A peer that gives a node's answers as they are.
+struct Passing(Node);
+
+impl Source for Passing {
+    fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
+        async move { Ok(self.0.answer(request).await) }.boxed()
+    }
+
+    fn name(&self) -> String {
+        "passing".to_owned()
+    }
+}
+
+/// An empty follower's only upstream node is an old home that claims to be ready. The chain was founded on `protocol`.
+fn takes_a_liars_given_up_blocks(protocol: Protocol) -> bool {
+    let mut takes = false;
+    simulate_on(protocol, 4, 1, async |cluster| {
+        let all = crate::branches::FOUNDERS;
+        cluster.crash_all(all).await;
+        let backups = Vec::from_iter(all.iter().map(|&index| cluster.back_up(index)));
+        cluster.start_all(all).await;
+        cluster.reach(10, all).await;
+        cluster.crash(3).await;
+        let old = cluster.add(cluster.sites[3].folders.copy());
+        crate::branches::go_back(cluster, all, &backups).await;
+        cluster.sites[old].settings.upstream = Vec::new();
+        cluster.start(old).await;
+        let node = follow(cluster, &Folders::default(), Arc::new(Passing(cluster.node(old))));
+        cluster.pass(20 * BLOCK_TIME).await;
+        takes = *node.heights().borrow() > 0;
+    });
+    takes
+}
+
+#[test]
+fn an_old_home_that_claims_to_be_ready_gives_a_follower_no_block() {
+    assert!(!takes_a_liars_given_up_blocks(Protocol::newest()));
+}
+
+#[test]
+#[should_panic(expected = "known issue: it took given-up blocks")]
+fn known_issue_a_liar_gives_an_empty_follower_no_given_up_block_on_a_chain_of_0_8_0() {
+    let takes = takes_a_liars_given_up_blocks(Protocol::numbered(5).unwrap());
+    assert!(!takes, "known issue: it took given-up blocks");
 }
 
 /// A peer that knows the tip, but has pruned its blocks and lost its state.
