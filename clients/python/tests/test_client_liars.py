@@ -97,6 +97,8 @@ def busy(node, height, step):
     def answer(path, parameters, body):
         if path != "/v1/query":
             return truth(path, parameters, body)
+        if node.height < 2**63 <= int(parameters["at"] or 0):
+            return problem(400, "malformed")
         node.height += step
         at = min(int(parameters["at"] or node.height), node.height)
         return 200, {"height": at, "result": at}, {}
@@ -120,8 +122,9 @@ def test_a_node_of_0_8_0_that_ignores_the_named_height_still_confirms_a_read(nod
 
 
 @pytest.mark.parametrize("nodes", [3], indirect=True)
-def test_a_liar_cannot_choose_an_older_answer(nodes):
-    busy(nodes[0], 190, 0)
+@pytest.mark.parametrize("claimed", [190, 2**64])
+def test_a_liar_cannot_choose_the_block_of_an_answer(nodes, claimed):
+    busy(nodes[0], claimed, 0)
     busy(nodes[1], 200, 2)
     busy(nodes[2], 205, 2)
     assert connect(nodes).query({}).height == 207

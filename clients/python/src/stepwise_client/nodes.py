@@ -40,6 +40,8 @@ SLOW_SECONDS = 1.0
 # How long the nodes get to agree on a checkpoint that covers an answer.
 COVER_SECONDS = 2.0
 AT_HEADER = "Stepwise-At"
+# A node refuses a higher one.
+MAX_HEIGHT = 2**63 - 1
 # A balancer may pass each request to another node, so one 410 does not rule its URL out.
 PRUNED_TRIES = 6
 BOTH_DECIDE = (
@@ -290,7 +292,7 @@ class Nodes:
         def aimed(node: _Node, said: list[tuple[_Node, Reading[T]]]) -> Request:
             """Nodes meet at a later block and never at an earlier one, or a liar could choose an old answer."""
             own = max((it.height for other, it in said if other is node), default=None)
-            later = (it.height for _, it in said if own is not None and it.height > own)
+            later = (it.height for _, it in said if own is not None and own < it.height <= MAX_HEIGHT)
             return replace(request, at=min(later, default=own))
 
         reading = self._concur(aimed, parse, deadline, lambda _: None)

@@ -25,8 +25,10 @@ impl<S: Send + Sync> FromRequestParts<S> for At {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
-        let height = parts.headers.get(AT_HEADER).map(|text| text.to_str().unwrap_or_default().parse());
-        Ok(Self(height.transpose().map_err(|_| extract::malformed("Stepwise-At must be a height"))?))
+        let Some(text) = parts.headers.get(AT_HEADER) else { return Ok(Self(None)) };
+        let height = text.to_str().ok().and_then(|text| Height::try_from(text.parse::<i64>().ok()?).ok());
+        let unfit = || extract::malformed("Stepwise-At must be a height, which is 2^63-1 at most");
+        Ok(Self(Some(height.ok_or_else(unfit)?)))
     }
 }
 

@@ -116,6 +116,8 @@ impl Heights {
     /// Nodes meet at a later block and never at an earlier one, or a liar could choose an old answer.
     fn next_for(&self, url: &str) -> Option<Height> {
         let own = *self.0.get(url)?.iter().max()?;
-        self.0.values().flatten().copied().filter(|height| *height > own).min().or(Some(own))
+        // A node refuses a height that no chain can have.
+        let is_later = |height: &Height| *height > own && i64::try_from(*height).is_ok();
+        self.0.values().flatten().copied().filter(is_later).min().or(Some(own))
     }
 }
