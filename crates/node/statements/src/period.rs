@@ -111,17 +111,23 @@ impl Index {
             }
             return Ok(bookmark);
         }
+        let reversed = || refuse(Cause::Malformed, "the period ends before it begins");
+        if let (Moment::Span(start, _), Some(Moment::Span(last, end))) = (start, end)
+            && start > last
+            && start >= end
+        {
+            return reversed();
+        }
         let to = self.end_of((chain, coverage), end)?;
         let from = match start {
             Moment::Block(height) => height.max(1),
             Moment::Span(start, _) => self.last_before((chain, coverage), start)? + 1,
         };
-        let is_reversed = matches!((start, end), (Moment::Span(start, _), Some(Moment::Span(last, end))) if start > last && start >= end);
         if end.is_none() && from > to + 1 {
             return still_ahead(chain, from - to <= SOON_BLOCKS);
         }
-        if is_reversed || from > to + 1 {
-            return refuse(Cause::Malformed, "the period ends before it begins");
+        if from > to + 1 {
+            return reversed();
         }
         Ok(Bookmark { from, to, next: Place(from, 0), is_members: false, hash: hash_at(to)? })
     }
