@@ -1,9 +1,11 @@
 """Members' histories around upgrades that change owners, on a node that ran them and on one that got a later state."""
 
 import json
+import os
 
 import urllib3
-from harness import HANG_SECONDS, PROGRAM, RUNTIMES, Devnet, eventually, fetch, follower, running
+from harness import HANG_SECONDS, PROGRAM, RUNTIMES, eventually, fetch, follower, running
+from operators import Operators
 from stepwise_client import Client, calls
 
 GIANT = "DE77100000000000000000"
@@ -11,7 +13,7 @@ MARK = 424242
 
 
 def test_only_a_declared_change_of_owner_takes_effect_and_every_node_knows_it(tmp_path):
-    with Devnet(tmp_path, accounts=50) as net:
+    with Operators(tmp_path, 6) as net:
         chain, api = net.run("status")["chain_id"], f"http://{follower(net, 'follower')}"
         net.run("tx", "send", calls.open_account("new"), "--key=genesis/keys/0.key")
         paid = net.run("tx", "send", calls.transfer(GIANT, "new", MARK), "--key=genesis/keys")
@@ -19,12 +21,20 @@ def test_only_a_declared_change_of_owner_takes_effect_and_every_node_knows_it(tm
         bank = client.account("new").value.owner
         heir = bytes.fromhex(bank)[::-1].hex()
 
+        (tmp_path / "blocks").mkdir()
+
         def node():
-            return running([PROGRAM, "node", "--home", tmp_path / "follower"], tmp_path / "follower.log")
+            # The archive gives it the blocks that it never ran.
+            env = os.environ | {"STEPWISE_HISTORY_ARCHIVE": str(tmp_path / "blocks")}
+            return running(
+                [PROGRAM, "node", "--home", tmp_path / "follower"], tmp_path / "follower.log", env=env
+            )
 
         def answers(api, end):
             """What each member gets for the payment's block, and for the upgrade's."""
             eventually("the node", lambda: fetch(f"{api}/v1/feed?from={end}&min_height={end}"))
+            for first in (paid["height"], height):
+                eventually("a block", lambda first=first: fetch(f"{api}/v1/feed?from={first}&until={first}"))
             pages = [
                 urllib3.request(
                     "GET", f"{api}/v1/feed?from={first}&until={first}&owner={member}", retries=False
@@ -38,8 +48,8 @@ def test_only_a_declared_change_of_owner_takes_effect_and_every_node_knows_it(tm
             eventually("the payment", lambda: fetch(f"{api}/v1/status?min_height={paid['height']}"))
         net.reach(net.lock_in("--skip-trial", f"--code={RUNTIMES}/faulty/marrow-v2-lossy.wasm"))
         net.await_phase("needs-repair")
-        assert "changes the account's owner" in json.dumps(net.run("upgrade", "status"))
-        height = net.lock_in(f"--code={RUNTIMES}/faulty/marrow-v2-hand-over.wasm")
+        assert "changes the account's owner" in json.dumps(net.run("upgrade", "parked"))
+        height = net.lock_in("--skip-trial", f"--code={RUNTIMES}/faulty/marrow-v2-hand-over.wasm")
         net.await_phase("finished")
         assert client.account("new").value.owner == heir
 

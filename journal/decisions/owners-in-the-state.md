@@ -67,4 +67,4 @@ What cannot be known stays as it was. A tried upgrade of protocol 5 rests on the
 ## Checks
 
 `engine/tests/engine/owners.rs`, `server/src/routes/feed/owner_tests.rs` and `tests/test_handovers.py`.
-The outside script for the missed repair needs a repair that changes an owner, which now parks. It was run with `marrow-v2-hand-over` in its place, and unchanged with validators on 0.8.0 and the follower on this release.
+The outside script for the missed repair needs a repair that changes an owner, which now parks. It was run with `marrow-v2-hand-over` and no trial in its place, and unchanged with validators on 0.8.0 and the follower on this release.
