@@ -143,7 +143,8 @@ proptest! {
             .prop_flat_map(|wrong| prop::collection::vec(prop::collection::vec(program(wrong), 70..600), 2)),
         block_weight in prop_oneof![Just(10_000_000), Just(u64::from(u32::MAX))],
     ) {
-        let (code, founded) = (wat::parse_str(PROGRAMS).unwrap(), Chain::new(&[]).state);
+        // These programs keep no totals, so later protocols hold their calls.
+        let (code, founded) = (wat::parse_str(PROGRAMS).unwrap(), Chain::on_protocol(5, &[]).state);
         let tree = Store::create(Arc::new(MemDisk::new())).unwrap().latest().0;
         let params = Params { block_weight, ..*founded.params() };
         let genesis = Genesis { code_hash: Hash::of(&code), params, ..founded.genesis_document().clone() };

@@ -382,7 +382,7 @@ mod tests {
     #[test]
     fn a_released_module_that_does_not_describe_its_buckets_has_postings_too() {
         use stepwise_fixtures::ledger::{code, member};
-        let mut chain = Chain::of_code(&code("../released/marrow-v2"));
+        let mut chain = Chain::of_code_on(5, &code("../released/marrow-v2"));
         assert!(chain.state.runtime().unwrap().buckets().is_none());
         let add = json!({"add_currency": {"currency": "USD", "decimals": 2, "issuer": member().public()}});
         assert_eq!(chain.decide(stepwise_types::governance::Action::Call(add.to_string())), None);
