@@ -13,7 +13,7 @@ RIGHT = f"--code={RUNTIMES}/marrow-v2-correction.wasm"
 
 @pytest.fixture(scope="module")
 def net(tmp_path_factory):
-    with Operators(tmp_path_factory.mktemp("owners"), 4) as net, Postgres() as net.postgres:
+    with Operators(tmp_path_factory.mktemp("owners"), 6) as net, Postgres() as net.postgres:
         net.chain, net.indexed = net.run("status")["chain_id"], net.apis[0]
         net.client = Client(net.apis[:1], net.chain, timeout=HANG_SECONDS)
 

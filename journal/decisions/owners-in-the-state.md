@@ -62,7 +62,8 @@ Two calls could hide a change under protocol 5: a payment that changed at most 1
 `owners/` is only read. An upgrade of protocol 5 counts as tried, dropped or undone only if the state, a header or the history archive shows it. The state alone does so for the latest migration, for an upgrade that brought a new layout, and for a module that never ran.
 The rest is refused, which is new in one case: new rules between two migrations, on a node that no longer has that header anywhere.
 
-What cannot be known stays as it was. A tried upgrade of protocol 5 rests on the trial's word, and an upgrade of protocol 4 without a file is taken to have moved nothing. To refuse those would hide every member's history on every chain.
+What cannot be known stays as it was. A tried upgrade of protocol 5 rests on the trial's word, and an upgrade of protocol 4 without a file is taken to have moved nothing if an earlier release may have built its module. To refuse those would take history from members that have it today.
+At first that held for every module under protocol 4, and `tests/test_owners.py` showed an account's history follow a new one. Such an upgrade is now refused. An old faulty module that is enacted untried under protocol 4, between a node's update and the raise, still goes unseen, where 0.8.0 compared.
 
 ## Checks
 

@@ -376,6 +376,13 @@ fn a_node_that_missed_a_sound_untried_upgrade_gives_the_blocks_before() {
 #[test]
 fn members_keep_the_blocks_before_an_untried_upgrade_of_protocol_4() {
     let mut node = Node::of(Chain::on_protocol(4, &accounts(3, 0)));
-    let height = node.enact("marrow-v2", Mode::Final, true);
+    let height = node.enact("../released/0.7.0/marrow-v2", Mode::Final, true);
     assert_eq!(node.page((bank(), None), 1, false).unwrap(), (2, height));
+}
+
+#[test]
+fn under_protocol_4_an_untried_module_of_this_release_gives_no_history_away() {
+    let mut node = Node::of(Chain::on_protocol(4, &accounts(3, 0)));
+    node.enact("faulty/marrow-v2-swap-owner", Mode::Final, true);
+    assert!(node.page((heir(), None), 1, true).unwrap_err().is(Cause::Pruned));
 }
