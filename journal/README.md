@@ -101,6 +101,18 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [what-0-7-0-keeps-of-0-6-0.md](decisions/what-0-7-0-keeps-of-0-6-0.md) | Which code for peers of 0.6.0 had to stay |
 | [real-custody-in-the-simulator.md](decisions/real-custody-in-the-simulator.md) | The simulator runs the real custody of marks |
 | [what-no-node-can-tell.md](decisions/what-no-node-can-tell.md) | Forks and waits that no rule can tell from their harmless twins |
+| [nothing-unchecked-goes-live.md](decisions/nothing-unchecked-goes-live.md) | A validator is ready only after a complete trial, and a motion names the module that it replaces |
+| [owners-in-the-state.md](decisions/owners-in-the-state.md) | Check a conversion's owner as its money is checked, and list a declared change in the state |
+| [reads-need-agreement.md](decisions/reads-need-agreement.md) | Take a read, a height or a checkpoint only from as many nodes as an outcome |
+| [protocol-raises-itself.md](decisions/protocol-raises-itself.md) | Have a leader schedule the newest protocol once every validator has it |
+| [one-identity.md](decisions/one-identity.md) | Give a payment one identity, whatever its start |
+| [evidence-of-forks.md](decisions/evidence-of-forks.md) | Count earlier seals, tie marks to their files, and have followers ask a fresh quorum |
+| [time-travels-with-the-mark.md](decisions/time-travels-with-the-mark.md) | Have the witness keep the time through an outage |
+| [one-archive.md](decisions/one-archive.md) | Keep one archive: every block, and ordinary snapshots |
+| [unproven-blocks.md](decisions/unproven-blocks.md) | Keep blocks that only former validators' seals support outside the archive |
+| [rereading-staged-bytes.md](decisions/rereading-staged-bytes.md) | Read staged bytes again before a checkpoint saves them |
+| [list-of-writes.md](decisions/list-of-writes.md) | List writes in the state during a correction, so that it needs no hold |
+| [nothing-guessed-at-a-founding.md](decisions/nothing-guessed-at-a-founding.md) | Have users name a file's escapes, and let a genesis start held |
 
 ## Measurements
 
@@ -170,6 +182,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [overruns-in-the-seeds-of-0.8.0.md](decisions/overruns-in-the-seeds-of-0.8.0.md) | Overruns, short blocks and late returns in the seeds of 0.8.0 |
 | [release-0.8.0.md](decisions/release-0.8.0.md) | The checks before 0.8.0's release |
 | [fourth-outside-tests.md](decisions/fourth-outside-tests.md) | What outside tests of commit f3edb2fa covered |
+| [seeds-that-might-be-unsafe.md](decisions/seeds-that-might-be-unsafe.md) | Six seeds that might have been failures of safety |
 
 ## Changed tests
 
@@ -488,16 +501,16 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 |---|---|
 | [closed-period-moves-after-clock-fix.md](bugs/clocks/closed-period-moves-after-clock-fix.md) | A closed period grew after the validators' clocks were corrected |
 | [follower-never-shows-clocks-notice.md](bugs/clocks/follower-never-shows-clocks-notice.md) | A follower never showed the notice `clocks` |
-| [k32-quorum-boots-with-wrong-clocks.md](bugs/clocks/k32-quorum-boots-with-wrong-clocks.md) | A quorum that booted with wrong clocks set off scheduled calls (K32; open in part) |
-| [new-disk-believes-a-leap.md](bugs/clocks/new-disk-believes-a-leap.md) | A validator on a new disk believed a leap of the timestamps (open in part) |
+| [k32-quorum-boots-with-wrong-clocks.md](bugs/clocks/k32-quorum-boots-with-wrong-clocks.md) | A quorum that booted with wrong clocks set off scheduled calls (K32) |
+| [new-disk-believes-a-leap.md](bugs/clocks/new-disk-believes-a-leap.md) | A validator on a new disk believed a leap of the timestamps |
 | [old-block-confirms-boot-clock.md](bugs/clocks/old-block-confirms-boot-clock.md) | The last block before an outage confirmed clocks that resumed from its time |
-| [one-shutdown-clock-holds-stamps-back.md](bugs/clocks/one-shutdown-clock-holds-stamps-back.md) | After an outage, one slow clock and one silent validator hold timestamps back (open) |
+| [one-shutdown-clock-holds-stamps-back.md](bugs/clocks/one-shutdown-clock-holds-stamps-back.md) | After an outage, one slow clock and one silent validator hold timestamps back |
 | [one-slow-clock-holds-stamps-back.md](bugs/clocks/one-slow-clock-holds-stamps-back.md) | One slow clock held timestamps back while another validator was down |
 | [restart-confirms-wrong-boot-clock.md](bugs/clocks/restart-confirms-wrong-boot-clock.md) | A restart confirmed a wrong clock |
 | [running-validator-trusts-leap.md](bugs/clocks/running-validator-trusts-leap.md) | The one validator that had not rebooted trusted a false leap |
 | [two-fast-clocks-unsettle-all.md](bugs/clocks/two-fast-clocks-unsettle-all.md) | Two fast clocks at a boot left every validator following its wall clock |
 | [two-slow-clocks-turn-time-back.md](bugs/clocks/two-slow-clocks-turn-time-back.md) | Two wrong clocks of four moved timestamps by a day when a third validator restarted |
-| [wrong-clocks-at-boot-charge-fees.md](bugs/clocks/wrong-clocks-at-boot-charge-fees.md) | Two clocks that were wrong at a boot moved money (open in part) |
+| [wrong-clocks-at-boot-charge-fees.md](bugs/clocks/wrong-clocks-at-boot-charge-fees.md) | Two clocks that were wrong at a boot moved money |
 | [wrong-quorum-of-clocks.md](bugs/clocks/wrong-quorum-of-clocks.md) | Timestamps follow a quorum of wrong clocks |
 
 ### Corrections
@@ -722,6 +735,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [withdrawn-certificate-still-pays.md](bugs/operations/withdrawn-certificate-still-pays.md) | A withdrawn certificate kept its open requests and the witness |
 | [witness-forgets-its-wards.md](bugs/operations/witness-forgets-its-wards.md) | A witness forgot its wards in a stall |
 | [word-for-a-node-of-0.7.0.md](bugs/operations/word-for-a-node-of-0.7.0.md) | A word for a running node of 0.7.0 failed with an obscure error |
+| [devnet-up-opens-closed-node.md](bugs/operations/devnet-up-opens-closed-node.md) | `devnet up` opened a node that its operator had closed |
 
 ### Pool
 
@@ -794,10 +808,10 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [loss-across-a-term.md](bugs/recovery/loss-across-a-term.md) | A loss could not be accepted if the lost blocks held a change of roster |
 | [misled-follower.md](bugs/recovery/misled-follower.md) | A follower that learnt an abandoned epoch waited for ever (K35) |
 | [newcomer-follows-first-answer.md](bugs/recovery/newcomer-follows-first-answer.md) | A new node or a snapshot followed whichever history answered first |
-| [newcomer-keeps-a-replaced-loss.md](bugs/recovery/newcomer-keeps-a-replaced-loss.md) | A newcomer that knows a replaced loss neither keeps up nor halts (open) |
+| [newcomer-keeps-a-replaced-loss.md](bugs/recovery/newcomer-keeps-a-replaced-loss.md) | A newcomer that knows a replaced loss neither keeps up nor halts |
 | [newcomer-names-the-wrong-obstacle.md](bugs/recovery/newcomer-names-the-wrong-obstacle.md) | A newcomer with a mark of another branch named the wrong obstacle |
 | [old-home-keeps-halting-its-successor.md](bugs/recovery/old-home-keeps-halting-its-successor.md) | An old home kept halting the validator that replaced it |
-| [one-stale-upstream-halts-empty-follower.md](bugs/recovery/one-stale-upstream-halts-empty-follower.md) | One upstream node that missed a loss halts an empty follower (open) |
+| [one-stale-upstream-halts-empty-follower.md](bugs/recovery/one-stale-upstream-halts-empty-follower.md) | One upstream node that missed a loss halts an empty follower |
 | [passing-errors-taken-for-answers.md](bugs/recovery/passing-errors-taken-for-answers.md) | Two passing errors were said to be taken for answers (no fault) |
 | [recovery-from-backup-before-move-forks.md](bugs/recovery/recovery-from-backup-before-move-forks.md) | A recovery gave a second mark to a backup from before a move (K16) |
 | [recovery-on-identical-machine-forks.md](bugs/recovery/recovery-on-identical-machine-forks.md) | A recovery gave a second mark to a cloned machine (K16) |
@@ -950,3 +964,5 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [sync-while-warming-halts.md](bugs/storage/sync-while-warming-halts.md) | A state sync that began while the node warmed its caches halted it |
 | [young-archive-fails-restore.md](bugs/storage/young-archive-fails-restore.md) | A restore refused an archive that had no blocks yet |
 | [young-archive-fills-mount-point.md](bugs/storage/young-archive-fills-mount-point.md) | A young archive was written beneath its mount point |
+| [archive-behind-changed-link.md](bugs/storage/archive-behind-changed-link.md) | Behind a changed link, the archive was written to the old disk |
+| [last-blocks-stay-out-of-archive.md](bugs/storage/last-blocks-stay-out-of-archive.md) | A stopped chain's last blocks never reached the history archive |
