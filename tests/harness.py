@@ -126,7 +126,7 @@ class Devnet:
     def lock_in(self, *options):
         """Proposes an upgrade, and gives its height once it is certain.
 
-        The command may have given a longer notice only if a busy machine was still compiling.
+        The command may have given a longer notice only if a busy machine was still compiling, or trying the items.
         """
         read = [len((home / "node.log").read_text()) for home in self.homes]
         before = self.run("upgrade", "status")["sequence"]
@@ -135,6 +135,8 @@ class Devnet:
         def was_tried_by(height):
             logs = [(home / "node.log").read_text()[start:] for home, start in zip(self.homes, read)]
             line = f"tried the authorized code code={terms['code_hash']}"
+            if any("trying the pending upgrade" in log for log in logs):
+                line = "trying the pending upgrade covered=all "
             tried = sum(f"committed height={height} " in log.partition(line)[2] for log in logs)
             return 3 * tried > 2 * len(logs)
 

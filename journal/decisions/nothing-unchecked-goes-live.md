@@ -18,7 +18,7 @@ The options that lost were argued and not built, unless a row says otherwise.
 | `--unsafe-skip-trial` | As before: the signed terms say that nothing is tried | |
 | Protocols 1 to 3 | After the complete trial, the report still waits for 20 shadowed blocks only while 20 are left | Always waiting was built. It made upgrades with a short notice lapse in the simulator, and no number of blocks makes a shadow run complete |
 
-`devnet upgrade`, and with it the demo and chaos, adds the node's estimate to its notice, and still doubles the notice after a lapse. Its wait for a verdict had a deadline of 120 s, which now starts again with each block.
+`devnet upgrade`, and with it the demo and chaos, adds the node's estimate to its notice, and lengthens the notice after a lapse. Doubling it took several lapses for `marrow-v2-padded`, whose conversion costs 120 µs, so it goes by the share that was tried. Its wait for a verdict had a deadline of 120 s, which now starts again with each block.
 
 ## The module that is replaced
 
@@ -45,3 +45,4 @@ They vary each field in the records of the new module's examples, take both vers
 ## The rehearsal's traffic
 
 It fails if over half of its calls fail. "None succeeds" would have passed the reported case, where the holds ran and no transfer did.
+The first version also failed two older tests, in which the caller had accepted that very failure, or had recorded only an overdraft. So accepted failures do not count, and neither does a run with no generated traffic.

@@ -10,7 +10,7 @@ use stepwise_client::{
 use stepwise_engine::registers::misfit;
 use stepwise_types::{
     BlockTimeChange, Hash, Height, Protocol,
-    api::{Governance, Proposal, Provisional, Status},
+    api::{Governance, Proposal, Provisional, Stage, Status},
     governance::{Action, Ceiling, Mode, Motion, ProtocolChange, Upgrade},
     limits::BLOCK_TIMES_MS,
     reason::{Reason, in_words},
@@ -170,6 +170,14 @@ pub async fn running_module(nodes: &Nodes) -> Result<(Status, Vec<u8>)> {
         client.code(status.code_hash).await.map(|code| (status, code))
     });
     Ok(asked.await?)
+}
+
+/// The module that an upgrade to `new` would replace. One that is locked in runs before the next can be decided.
+pub async fn replaced_module(nodes: &Nodes, chain: &Governance, new: Hash) -> Result<Vec<u8>> {
+    let certain =
+        chain.pending.as_ref().filter(|it| it.stage == Stage::LockedIn && it.terms.code_hash != new);
+    let hash = certain.map_or(chain.code_hash, |it| it.terms.code_hash);
+    Ok(nodes.retry(|client| async move { client.code(hash).await }).await?)
 }
 
 /// Fails unless the motion is for exactly this module.

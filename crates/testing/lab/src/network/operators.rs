@@ -20,8 +20,15 @@ const BUSY_BLOCKS: u64 = 6;
 /// Usually enough for validators that share a few cores to compile a module and try it.
 const COMPILE_TIME: Duration = Duration::from_secs(8);
 
-/// The notices that validators get in turn, as multiples of the first.
-const NOTICES: [u64; 4] = [1, 2, 4, 8];
+/// How many notices validators get in turn.
+const NOTICES: usize = 4;
+
+/// How many times as long the next notice is. A costly conversion takes far longer than the nodes expect, so this
+/// goes by the share of the items that the slowest has tried, with half as much again to spare.
+fn lengthening(lapsed: &PendingUpgrade) -> u64 {
+    let begun = lapsed.validators.iter().filter_map(|it| it.trial).filter(|it| it.items > 0);
+    begun.map(|it| (3 * it.total_items).div_ceil(2 * it.items)).max().unwrap_or(0).clamp(2, 16)
+}
 
 /// The blocks that a trial of every item adds to the notice.
 fn trial_blocks(chain: &Governance) -> Height {
@@ -45,7 +52,7 @@ impl Devnet {
             + chain.change_notice_blocks.saturating_sub(self.params.notice_blocks)
     }
 
-    /// Authorizes `terms` for the nearest height that leaves time for their trial, and waits until a quorum is ready or a validator objects.
+    /// Authorizes `terms` for the nearest height that leaves time for their trial, and waits for the verdict.
     /// No command can know how long they need, so if the notice ends first, they get a longer one.
     async fn give_notice(
         &self,
@@ -55,7 +62,8 @@ impl Devnet {
     ) -> Result<Upgrade> {
         let is_opposed = |it: &PendingUpgrade| it.validators.iter().any(|it| it.obstacle.is_some());
         let mut chain = governance::view(nodes).await?;
-        for multiple in NOTICES {
+        let mut multiple = 1;
+        for _ in 0..NOTICES {
             let (nodes, is_tried) = (&nodes.renewed(), terms(0).gets_full_trial(chain.is_migrating()));
             let notice = self.notice_blocks(&chain) + if is_tried { trial_blocks(&chain) } else { 0 };
             let terms = terms(chain.height + multiple * notice);
@@ -77,9 +85,10 @@ impl Devnet {
                     && it.ending == Ending::Lapsed
                     && !is_opposed(&it.upgrade)
             };
-            if !chain.ended.as_ref().is_some_and(came_too_soon) {
+            let Some(lapsed) = chain.ended.as_ref().filter(|it| came_too_soon(it)) else {
                 return uploaded.map(|()| terms);
-            }
+            };
+            multiple *= lengthening(&lapsed.upgrade);
         }
         anyhow::bail!(
             "the validators were not ready even in a long notice: {}",

@@ -12,7 +12,7 @@ use std::{
     path::{Path, PathBuf},
 };
 use stepwise_admin::upgrade::{
-    check_is_proposed, check_is_replaceable, is_rollback, proposal_of, running_module, way_back_closed_by,
+    check_is_proposed, check_is_replaceable, is_rollback, proposal_of, replaced_module, way_back_closed_by,
 };
 use stepwise_author::{Refused, Report};
 use stepwise_client::{
@@ -184,7 +184,9 @@ impl Approve {
     ) -> anyhow::Result<()> {
         let Action::Upgrade(terms) = &proposal.motion.action else { return Ok(()) };
         let running = match chain {
-            Some(_) => Some(running_module(&self.connection.for_reading()?).await?.1),
+            Some(chain) => {
+                Some(replaced_module(&self.connection.for_reading()?, chain, terms.code_hash).await?)
+            }
             None => None,
         };
         let old = self.check.against()?.or(running);

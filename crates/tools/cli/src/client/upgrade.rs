@@ -260,7 +260,8 @@ impl Propose {
     async fn run(mut self, output: Output) -> anyhow::Result<()> {
         let mut module = motion::read_module(&self.code)?;
         let nodes = self.draft.connection.for_reading()?;
-        let (_, running) = stepwise_admin::upgrade::running_module(&nodes).await?;
+        let chain = governance::view(&nodes).await?;
+        let running = stepwise_admin::upgrade::replaced_module(&nodes, &chain, module.code_hash).await?;
         let against = self.check.against()?;
         let old = against.as_deref().unwrap_or(&running);
         let (replaced, mode) = (Hash::of(old), Mode::forward(self.provisional));
@@ -269,7 +270,7 @@ impl Propose {
             mode,
             ..Upgrade::new(module.code_hash, 0, module.manifest.layout)
         };
-        let checked = self.check.run(&mut module, Some(old), &terms, Some(&governance::view(&nodes).await?));
+        let checked = self.check.run(&mut module, Some(old), &terms, Some(&chain));
         let (code_hash, manifest) = (module.code_hash, module.manifest);
         (self.draft.module, self.draft.replaced) = (Some(manifest.clone()), Some(replaced));
         let choose = |chain: &Governance| {

@@ -119,13 +119,6 @@ pub struct RehearseOptions {
     pub ceiling: Ceiling,
 }
 
-impl RehearseOptions {
-    /// Whether it asks for calls other than a script's.
-    fn has_traffic(&self) -> bool {
-        self.rate > 0 || self.recorded.is_some()
-    }
-}
-
 fn node(url: &str) -> Result<Arc<dyn Source>, stepwise_client::Error> {
     Ok(Arc::new(stepwise_client::Client::new(url)?))
 }
@@ -192,7 +185,8 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let kinds = exact.iter().map(|change| (format!("total.{}", change.asset), change.to_string()));
     let kinds =
         kinds.chain(overruled.as_ref().and_then(Overruled::problem).map(|it| (UNUSED_CONVERSION.into(), it)));
-    let idle = pool.idle_traffic().filter(|_| options.has_traffic());
+    // Recorded calls that fail are a chain's true load.
+    let idle = pool.idle_traffic().filter(|_| options.rate > 0);
     let kinds = kinds.chain(idle.map(|it| (FAILING_TRAFFIC.into(), it)));
     let unaccepted =
         Vec::from_iter(kinds.filter_map(|(kind, it)| (!comparison.count(kind, 1)).then_some(it)));
@@ -365,6 +359,7 @@ fn run_live(
     let old = snapshot.state_in(&store, snapshot.genesis())?;
     let recorded = options.recorded.clone().map(|node| recorded(node, snapshot, &store)).transpose()?;
     let mut validator = Validator::new(old.unhindered(params)?, live, history.clone())?;
+    validator.pool.accepted.clone_from(&options.accepted);
     let mut calls = Calls::new(snapshot.state(), recorded, options.rate, options.seed, params.block_time_ms)?;
     calls.add_script(script, old.height() + 1, params.block_time_ms);
     let (first, earlier) = (old.height() + 1, old.system().progress());

@@ -7,6 +7,7 @@ use crate::{
 };
 use std::collections::{BTreeSet, VecDeque};
 use stepwise_engine::{Applied, State};
+use stepwise_inspect::{accepts, changed_outcome};
 use stepwise_types::{Block, Hash, Outcome, Transaction, reason::in_words};
 
 /// Calls that have waited this many blocks are turned away, as a full pool would.
@@ -17,7 +18,10 @@ pub struct Pool {
     /// By the block for which they arrived.
     waiting: VecDeque<Vec<Transaction>>,
     pub writes: Writes,
-    /// The first call that failed, and why.
+    /// The kinds of change that the caller accepts.
+    pub accepted: Vec<String>,
+    /// The calls that failed in any other way, and the first of them with its reason.
+    unmeant_failures: u64,
     first_failure: Option<String>,
     pub traps: Findings,
     pub scheduled: Scheduled,
@@ -37,11 +41,11 @@ impl Pool {
 
     /// Says so if most calls have failed. Those write nothing, so the blocks were lighter than a chain's.
     pub fn idle_traffic(&self) -> Option<String> {
-        let Writes { failed, finalized, .. } = self.writes;
+        let (failed, finalized) = (self.unmeant_failures, self.writes.finalized);
         let first = self.first_failure.as_ref().filter(|_| 2 * failed > finalized)?;
         Some(format!(
             "the traffic does not run: {failed} of {finalized} calls failed, first {first}. Bring calls that the \
-             module takes, with `--recorded`, or with `--rate 0 --script`"
+             module takes, with `--rate 0` and `--recorded` or `--script`"
         ))
     }
 
@@ -63,7 +67,11 @@ impl Pool {
             let Outcome::Failed(stored) = &receipt.outcome else { continue };
             let reason = in_words(stored.clone());
             self.writes.failed += 1;
-            self.first_failure.get_or_insert_with(|| format!("{}: {reason}", shortened(&transaction.call)));
+            if !changed_outcome(None, Some(&reason)).is_some_and(|it| accepts(&self.accepted, &it.kind)) {
+                self.unmeant_failures += 1;
+                self.first_failure
+                    .get_or_insert_with(|| format!("{}: {reason}", shortened(&transaction.call)));
+            }
             if is_breakdown(stored) {
                 let places = instance.prepare(&transaction.call)?.result.unwrap_or_default();
                 let account =

@@ -190,7 +190,7 @@ pub struct Outcomes {
 impl Outcomes {
     /// Why the calls that the caller asked for have shown nothing.
     pub(super) fn problem(&self, options: &RehearseOptions, has_parked: bool) -> Option<String> {
-        let has_traffic = options.has_traffic();
+        let has_traffic = options.rate > 0 || options.recorded.is_some();
         let cause = if options.recorded.is_some() && self.recorded == 0 {
             "no recorded call was compared: the node has none after the snapshot from any of its members"
         } else if has_traffic && self.sampled == 0 {
