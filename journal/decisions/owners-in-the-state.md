@@ -69,3 +69,4 @@ At first that held for every module under protocol 4, and `tests/test_owners.py`
 
 `engine/tests/engine/owners.rs`, `server/src/routes/feed/owner_tests.rs` and `tests/test_handovers.py`.
 The outside script for the missed repair needs a repair that changes an owner, which now parks. It was run with `marrow-v2-hand-over` and no trial in its place, and unchanged with validators on 0.8.0 and the follower on this release.
+Both held with their controls, as did the script for a restore from the archive. In the script for full disks, 133 of 212 MB stayed free. Its control held with a longer notice, which a complete trial now needs.
