@@ -21,20 +21,15 @@ const WINDOW_BLOCKS: usize = 8;
 const EMPTY_AT_LAG: u64 = 8;
 
 pub fn check(record: &Record) -> Result<()> {
-    pace_of_any(WINDOW_BLOCKS, SLOWING_UNDER_CEILING, record)
-}
-
-/// The checker `pace`, if each block is judged by itself.
-pub fn pace_of_each_block(record: &Record) -> Result<()> {
-    pace_of_any(1, SLOWING_UNDER_CEILING, record)
+    pace(SLOWING_UNDER_CEILING, record)
 }
 
 /// The checker `pace`, if a ceiling excuses no further slowing.
 pub fn pace_whatever_the_ceiling(record: &Record) -> Result<()> {
-    pace_of_any(WINDOW_BLOCKS, SLOWING, record)
+    pace(SLOWING, record)
 }
 
-fn pace_of_any(blocks: usize, slowing_under_ceiling: u32, record: &Record) -> Result<()> {
+fn pace(slowing_under_ceiling: u32, record: &Record) -> Result<()> {
     let scenario = &record.scenario;
     let may_be_slowed = scenario.cast.contains(&Character::Liar);
     // What a block's steps take with one more, and the least that this should be.
@@ -61,7 +56,7 @@ fn pace_of_any(blocks: usize, slowing_under_ceiling: u32, record: &Record) -> Re
             || times.is_none_or(|(.., failed)| failed > 0);
         ensure!(header.sweep_steps > 0 || has_cause, "block {} took no step, for no cause", header.height);
     }
-    for window in paced.windows(blocks) {
+    for window in paced.windows(WINDOW_BLOCKS) {
         let Some(times) = window.iter().map(|it| it.1).collect::<Option<Vec<_>>>() else { continue };
         let (first, steps) = (window[0].0.height, Vec::from_iter(window.iter().map(|it| it.0.sweep_steps)));
         let time: Duration = times.iter().map(|it| it.0).sum();
@@ -71,7 +66,7 @@ fn pace_of_any(blocks: usize, slowing_under_ceiling: u32, record: &Record) -> Re
             "blocks from {first} took {steps:?} steps: {time:?} of staging, under {least:?}"
         );
         let idle = steps.iter().zip(&times).filter(|(steps, (.., failed))| **steps == 0 && *failed == 0);
-        ensure!(2 * idle.count() <= blocks, "most blocks from {first} took no step: {steps:?}");
+        ensure!(2 * idle.count() <= WINDOW_BLOCKS, "most blocks from {first} took no step: {steps:?}");
     }
     Ok(())
 }

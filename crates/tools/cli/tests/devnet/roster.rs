@@ -300,6 +300,15 @@ fn operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes()
     };
     let draft = format!("recover draft --node {nodes} --chain-id {chain} --out draft.json");
     let height = network.status_when(0, "some blocks", |status| status.height > 3).height;
+    // A follower can begin only while a quorum answers.
+    let (address, upstream) = (own_address(), network.api(0));
+    network.run(&format!(
+        "node follow --home follower --upstream {upstream} --chain-id {chain} --api {address}"
+    ));
+    let _follower = network.start("node --home follower");
+    eventually("the follower", || {
+        (network.start(&format!("status --node http://{address}")).wait().code == Some(0)).then_some(())
+    });
     refusal(&draft);
     network.run("devnet down --dir net");
     (1..4).for_each(|node| {
@@ -325,11 +334,6 @@ fn operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes()
     assert!(
         refusal(&format!("recover apply 0.json 1.json 1.json --node {nodes}")).contains("1 more operators")
     );
-    let (address, upstream) = (own_address(), network.api(0));
-    network.run(&format!(
-        "node follow --home follower --upstream {upstream} --chain-id {chain} --api {address}"
-    ));
-    let _follower = network.start("node --home follower");
     let to_follower = eventually("the follower's word", || {
         let ended =
             network.start(&format!("recover apply 0.json 1.json 2.json --node http://{address}")).wait();
