@@ -37,7 +37,7 @@ fn read_ticket(folder: &Folder, identity: PublicKey) -> io::Result<Option<Ticket
 }
 
 fn write_ticket(folder: &Folder, identity: PublicKey, new: &Ticket) -> io::Result<()> {
-    folder.write_stamped(&ticket(identity), |stamp| encode(&(new, stamp)))?;
+    folder.write_stamped(&ticket(identity), None, |stamp| encode(&(new, stamp)))?;
     folder.remove(&plain_ticket(identity))
 }
 

@@ -171,16 +171,32 @@ impl Folder {
 
     /// Replaces a file in one step.
     pub fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.write_stamped(name, |_| bytes.to_vec())
+        self.write_stamped(name, None, |_| bytes.to_vec()).map(drop)
     }
 
-    /// The same with bytes that name the new file's [`stamp`].
-    pub fn write_stamped(&self, name: &str, bytes: impl FnOnce(Hash) -> Vec<u8>) -> io::Result<()> {
+    /// The same with bytes that name the new file's [`stamp`]. It gives that file, for the next call's `last`.
+    ///
+    /// An earlier file keeps its stamp if it lives on, by a hard link or in a folder that was moved away. So it is made a copy.
+    pub fn write_stamped(
+        &self,
+        name: &str,
+        last: Option<&File>,
+        bytes: impl FnOnce(Hash) -> Vec<u8>,
+    ) -> io::Result<File> {
         let new = format!("{name}.new");
         self.remove(&new)?;
         let mut file = self.create(&new)?;
-        file.write_all(&bytes(stamp::of(&file)?))?;
-        Ok(raw::renameat(&self.dir, new, &self.dir, name)?)
+        let bytes = bytes(stamp::of(&file)?);
+        file.write_all(&bytes)?;
+        let replaced = self.open(name, OFlags::WRONLY).ok();
+        raw::renameat(&self.dir, new, &self.dir, name)?;
+        for earlier in replaced.iter().chain(last) {
+            if earlier.metadata()?.nlink() > 0 {
+                std::os::unix::fs::FileExt::write_all_at(earlier, &bytes, 0)?;
+                earlier.set_len(bytes.len() as u64)?;
+            }
+        }
+        Ok(file)
     }
 
     pub fn remove(&self, name: &str) -> io::Result<()> {

@@ -76,11 +76,13 @@ pub struct Slot {
     name: String,
     /// The file in which each process that takes over names itself. It stays readable if the folder is cleared.
     register: Mutex<Option<File>>,
+    /// The file that this process wrote last.
+    written: Mutex<Option<File>>,
 }
 
 impl Slot {
     pub(crate) fn new(memory: Memory, name: String) -> Self {
-        Self { memory, name, register: Mutex::default() }
+        Self { memory, name, register: Mutex::default(), written: Mutex::default() }
     }
 
     /// Where a validator that has no remote witness keeps its mark.
@@ -153,7 +155,10 @@ impl Slot {
 
     fn put_in(&self, folder: &Folder, mark: Option<&Mark>) -> io::Result<()> {
         let Some(mark) = mark else { return folder.remove(&self.name) };
-        folder.write_stamped(&self.name, |stamp| stamp::stamped(mark, stamp))
+        let mut written = self.written.lock();
+        *written =
+            Some(folder.write_stamped(&self.name, written.as_ref(), |stamp| stamp::stamped(mark, stamp))?);
+        Ok(())
     }
 
     fn read_in(&self, folder: &Folder) -> io::Result<Option<Mark>> {

@@ -613,6 +613,37 @@ async fn a_memory_folder_that_is_restored_without_a_reboot_holds_no_mark() {
     assert!(lacks_mark(&machine.run(&home)).await, "a restored folder brings back an old mark");
 }
 
+#[tokio::test]
+async fn a_memory_folder_that_is_restored_from_hard_links_holds_no_mark() {
+    let machine = Machine::new();
+    let home = machine.found();
+    advance(&machine.run(&home), 1).await;
+    let folder = machine.memory().path().to_owned();
+    let backup = tempfile::tempdir_in(folder.parent().unwrap()).unwrap();
+    for file in fs::read_dir(&folder).unwrap().map(Result::unwrap) {
+        fs::hard_link(file.path(), backup.path().join(file.file_name())).unwrap();
+    }
+    advance(&machine.run(&home), 2).await;
+    for file in fs::read_dir(&backup).unwrap().map(Result::unwrap) {
+        fs::rename(file.path(), folder.join(file.file_name())).unwrap();
+    }
+    assert!(lacks_mark(&machine.run(&home)).await, "a link brings back an old mark");
+}
+
+#[tokio::test]
+async fn a_memory_folder_that_is_moved_away_and_back_between_votes_holds_no_old_mark() {
+    let machine = Machine::new();
+    let home = machine.found();
+    let (running, folder) = (machine.run(&home), machine.memory().path().to_owned());
+    advance(&running, 1).await;
+    let away = folder.with_extension("away");
+    fs::rename(&folder, &away).unwrap();
+    running.swap(Some(&mark(1)), Some(&mark(2))).await.unwrap();
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(&away, &folder).unwrap();
+    assert!(lacks_mark(&machine.run(&home)).await, "the folder brings back an old mark");
+}
+
 /// Gives a step that makes the machine's memory folder look as it does now. It leaves unchanged files alone.
 fn back_up(machine: &Machine) -> impl FnOnce() + use<> {
     let folder = machine.memory().path().to_owned();
