@@ -30,6 +30,9 @@ A file names itself by its inode number and time of birth, which no copy keeps. 
 The earlier experiment missed the ticket. A folder that is restored to before a key's first mark would give that mark again, so the ticket is stamped too, and written anew when it is spent.
 The cost is that a true copy rejoins, as after a reboot.
 
+We first missed that a hard link, or a folder that is moved away and back, keeps the file itself. Now a write looks at the file that it replaced, and at the one that its process wrote last. If either still has a name, it gets the new bytes, and so becomes a copy.
+Refusing a file with two links would miss a link that is moved back, and would void the live mark at each backup. A link survives only if the process is killed between those two steps of the first write after the backup.
+
 ## A follower that reaches only an abandoned branch (K34)
 
 The proof was that both histories verify. But a recovery moves a quorum's marks, so only one of them can answer a nonce.
@@ -47,9 +50,20 @@ An answer lasts as long as a node may be stale, and is renewed in the background
 Our first version remembered only the time of an answer. A rereading showed that the answer of a recovery's term, which the follower had not yet stored, then let in the blocks that this recovery gave up. So an answer counts only for terms that lead through its own.
 Terms are taken on the same condition. So a stale upstream node's handover is never stored, which ends [that halt](../bugs/recovery/one-stale-upstream-halts-empty-follower.md).
 
-Validators of 0.8.0 sign nothing, and a liar can pose as one. So the first two options together stand in, but only while the node's own state, or else its genesis document, is below protocol 6.
-That leaves one gap on a chain that was founded below protocol 6: a lying upstream node can feed an empty follower a branch whose last block is under an hour old. Headers do not name their protocol, so closing it needs a proof from the offered state, which was not built. Its test is `known_issue_a_liar_gives_an_empty_follower_no_given_up_block_on_a_chain_of_0_8_0`.
-A node whose key had a seat on the abandoned branch is exempt, and can still fetch that branch from an old home. It neither serves nor votes there.
+Validators of 0.8.0 sign nothing, and a liar can pose as one. So the first two options together stand in for some followers.
+
+| Who may do without the signatures | Result |
+|---|---|
+| One whose state, or else its genesis document, is below protocol 6 | Our first version. A liar could feed an empty follower for ever, on any chain that was founded by 0.8.0 |
+| One that is offered a state below protocol 6 | Not built. A branch that was given up below protocol 6 passes |
+| One that has never seen the signatures | It stops when validators go back to 0.8.0, or when one of a bare quorum of updated ones restarts |
+| Nobody | A follower that is updated before the validators stops |
+| **One that has blocks, and whose state is below protocol 6** | Chosen. A new or emptied follower waits for a quorum to be updated, and says so |
+
+Such a follower can still be fed a branch, as blocks or as a state, whose last block is under an hour old. A chain of 0.8.0 sends it only seals, which a liar can replay, so it cannot both follow that chain and refuse the liar. The gap ends when its own state reaches protocol 6. Its test is `known_issue_a_liar_gives_a_follower_whose_blocks_are_below_protocol_6_no_given_up_block`.
+
+A node whose key had a seat on the abandoned branch is exempt, and can still fetch that branch from an old home. It neither serves nor votes there, since both need an informed quorum. But it then needs a new home.
+We considered holding it to the newcomers' rule, and did not: a validator that could fetch only beside a quorum might keep a stopped chain from its recovery. Its test is `known_issue_a_restored_validator_that_reaches_only_an_old_home_takes_none_of_its_blocks`.
 
 ## False words (K17, K18, clones)
 

@@ -26,8 +26,8 @@ const REMEMBERED: usize = 256;
 /// The age of the youngest block that validators of 0.8.0 can show in place of a quorum's answer.
 const YOUNG_MS: u64 = 3_600_000;
 
-const WAIT: &str = "no quorum of validators has confirmed that the peers' history is the chain's. The chain has stopped, or \
-    a recovery gave up the peers' branch";
+const WAIT: &str = "no quorum of validators has confirmed that the peers' history is the chain's. The chain has stopped, a \
+    recovery gave up the peers' branch, or an upstream node or too many validators have yet to be updated from 0.8.0";
 
 /// What a node knows of the answers. The times are those of the steady clock.
 #[derive(Default)]
@@ -182,12 +182,11 @@ impl Peers {
         self.everyone().into_iter().filter(|&peer| is_member(peer) && self.is_reachable(peer)).collect()
     }
 
-    /// Validators of 0.8.0 attest nothing. While the chain may have some, it must do that an upstream node shows a young tip,
-    /// which it does only while it hears a quorum.
+    /// Validators of 0.8.0 attest nothing. So a follower whose own blocks show that the chain may have some goes on if an
+    /// upstream node shows a young tip, which it does only while it hears a quorum. One without blocks waits.
     async fn speaks_for_0_8_0(&self, peer: Peer, epochs: &Epochs) -> bool {
         let state = self.data().and_then(|data| data.state());
-        let rules = state.map_or(self.genesis().params.protocol.rules(), |state| Ok(state.rules()));
-        if !rules.is_ok_and(|rules| !rules.attests_terms) {
+        if state.is_none_or(|state| state.height() == 0 || state.rules().attests_terms) {
             return false;
         }
         let Ok(Response::Tip(Some(tip))) = self.ask(peer, Request::Tip).await else { return false };

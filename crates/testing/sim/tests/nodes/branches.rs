@@ -371,17 +371,50 @@ fn the_answer_of_the_live_branch_lets_in_no_block_of_an_old_home() {
 fn an_upstream_nodes_word_stands_in_for_a_quorums_only_below_protocol_6() {
     for (protocol, follows) in [(Protocol::numbered(5).unwrap(), true), (Protocol::newest(), false)] {
         simulate_on(protocol, 4, 1, async |cluster| {
+            let [follower, empty] = [(); 2].map(|()| cluster.add(Folders::default()));
+            [follower, empty].iter().for_each(|&it| cluster.sites[it].settings.upstream = vec![0]);
+            cluster.start(follower).await;
+            cluster.reach(2, &[follower]).await;
+            cluster.crash(follower).await;
+            let before = cluster.held(0);
             cluster.sites[0].misinform = Some(std::sync::Arc::new(|bytes| match Response::decode(&bytes) {
                 Ok(Response::Attestations(_)) => stepwise_types::encode(&Response::Unavailable),
                 _ => bytes,
             }));
-            let follower = cluster.add(Folders::default());
-            cluster.sites[follower].settings.upstream = vec![0];
-            cluster.start(follower).await;
+            cluster.start_all(&[follower, empty]).await;
             cluster.pass(10 * BLOCK_TIME).await;
-            assert_eq!(cluster.held(follower) > 0, follows);
+            assert_eq!((cluster.held(follower) > before, cluster.held(empty)), (follows, 0));
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: it took given-up blocks")]
+fn known_issue_a_restored_validator_that_reaches_only_an_old_home_takes_none_of_its_blocks() {
+    simulate_on(Protocol::newest(), 4, 1, async |cluster| {
+        cluster.all_vote(FOUNDERS).await;
+        cluster.crash_all(FOUNDERS).await;
+        let backups = Vec::from_iter(FOUNDERS.iter().map(|&index| cluster.back_up(index)));
+        let before = cluster.open(2).history().last().unwrap();
+        cluster.start_all(FOUNDERS).await;
+        cluster.all_vote(FOUNDERS).await;
+        cluster.grow(20).await;
+        cluster.crash(3).await;
+        let old = cluster.back_up(3);
+        go_back(cluster, FOUNDERS, &backups).await;
+        cluster.crash_all(&[2, 3]).await;
+        cluster.return_to(2, &backups[2]);
+        cluster.return_to(3, &old);
+        cluster.split(&[&[0, 1], &[2, 3]]);
+        let votes = cluster.sim.count_votes(&cluster.sites[2].identity());
+        cluster.start_all(&[2, 3]).await;
+        for _ in 0..100 {
+            cluster.pass(BLOCK_TIME / 2).await;
+            assert_eq!(cluster.height(2), None, "it serves an abandoned branch");
+        }
+        assert_eq!(cluster.sim.count_votes(&cluster.sites[2].identity()), votes);
+        assert!(cluster.held(2) < before + 10, "known issue: it took given-up blocks");
+    });
 }
 
 /// Validator 3 goes off with blocks that only its consensus data has, and the others lose them. Gives the last height.

@@ -173,12 +173,18 @@ impl Source for Passing {
     }
 }
 
-/// An empty follower's only upstream node is an old home that claims to be ready. The chain was founded on `protocol`.
-fn takes_a_liars_given_up_blocks(protocol: Protocol) -> bool {
+/// A follower's only upstream node is an old home that claims to be ready. The chain was founded on `protocol`.
+/// The follower is empty, unless it `lags`.
+fn takes_a_liars_given_up_blocks(protocol: Protocol, lags: bool) -> bool {
     let mut takes = false;
     simulate_on(protocol, 4, 1, async |cluster| {
         let all = crate::branches::FOUNDERS;
+        if lags {
+            cluster.reach(2, all).await;
+        }
         cluster.crash_all(all).await;
+        let (folders, kept) =
+            if lags { (cluster.sites[3].folders.copy(), 5) } else { (Folders::default(), 0) };
         let backups = Vec::from_iter(all.iter().map(|&index| cluster.back_up(index)));
         cluster.start_all(all).await;
         cluster.reach(10, all).await;
@@ -187,22 +193,28 @@ fn takes_a_liars_given_up_blocks(protocol: Protocol) -> bool {
         crate::branches::go_back(cluster, all, &backups).await;
         cluster.sites[old].settings.upstream = Vec::new();
         cluster.start(old).await;
-        let node = follow(cluster, &Folders::default(), Arc::new(Passing(cluster.node(old))));
+        let node = follow(cluster, &folders, Arc::new(Passing(cluster.node(old))));
         cluster.pass(20 * BLOCK_TIME).await;
-        takes = *node.heights().borrow() > 0;
+        takes = *node.heights().borrow() > kept;
     });
     takes
 }
 
 #[test]
 fn an_old_home_that_claims_to_be_ready_gives_a_follower_no_block() {
-    assert!(!takes_a_liars_given_up_blocks(Protocol::newest()));
+    assert!(!takes_a_liars_given_up_blocks(Protocol::newest(), false));
+    assert!(!takes_a_liars_given_up_blocks(Protocol::newest(), true));
+}
+
+#[test]
+fn a_liar_gives_an_empty_follower_no_given_up_block_on_a_chain_of_0_8_0() {
+    assert!(!takes_a_liars_given_up_blocks(Protocol::numbered(5).unwrap(), false), "it took given-up blocks");
 }
 
 #[test]
 #[should_panic(expected = "known issue: it took given-up blocks")]
-fn known_issue_a_liar_gives_an_empty_follower_no_given_up_block_on_a_chain_of_0_8_0() {
-    let takes = takes_a_liars_given_up_blocks(Protocol::numbered(5).unwrap());
+fn known_issue_a_liar_gives_a_follower_whose_blocks_are_below_protocol_6_no_given_up_block() {
+    let takes = takes_a_liars_given_up_blocks(Protocol::numbered(5).unwrap(), true);
     assert!(!takes, "known issue: it took given-up blocks");
 }
 
