@@ -24,7 +24,7 @@ Most broke only a limit on time, and have [a list of their own](overruns-in-the-
 | `features` 13 and 51, `block-times` 13 and 55 | The chain never resumed after validators had fetched a state with another block time | New, and [fixed](../bugs/recovery/fetched-block-time-stops-the-chain.md). All four resume now. Three pass, and 51 later fails `pace` with one block of no step, which was not traced |
 | `disasters` 194 | A newcomer refused every live seal after a second loss, so the change that added it kept lapsing | New, and [open](../bugs/recovery/newcomer-keeps-a-replaced-loss.md) |
 | `features` 189 | Two newcomers never got a mark, and 52 changes of roster lapsed. Both had had seats on a branch that a second loss gave up | They rightly waited for their operators, but [named another cause](../bugs/recovery/newcomer-names-the-wrong-obstacle.md). That is fixed |
-| `disasters` 1113 | A returning validator's witness was down for 17 s | [Open](../bugs/restarts/silent-witness-stops-serving.md) |
+| `disasters` 1113 | A returning validator's witness was down for 17 s | [Fixed later](../bugs/restarts/silent-witness-stops-serving.md) |
 | `way-back` 18 | A follower with flipped bytes restarted as for a changed staged file | Known: [K13](../bugs/storage/staged-file-lost-wipes-node.md) |
 | `keys` 94 | A validator with a full disk staged nothing, and converted four steps in the block | Known: [a nearly full disk](../bugs/budget/slower-validator-overruns.md#at-half-speed) |
 | `features` 80 and 138 | The faults had left several migrations, or 8 s blocks. Blocks and steps went on until the 300 s for all of them ran out | The checker's limit, which was made for one migration. It was left so |

@@ -3,7 +3,7 @@
 use crate::{
     protocol::{Certificate, Committee, Error, Marshal, Term},
     rebuild::{SealedRun, as_proposed},
-    roll_call::{Post, RollCall, diagnose},
+    roll_call::{Post, RollCall, diagnose, only_abstains},
     wait::Wait,
 };
 use commonware_consensus::{Reporter, Viewable, marshal::Identifier, simplex::types::Activity};
@@ -72,6 +72,8 @@ pub struct Status {
     pub remotely_witnessed: usize,
     /// Why the chain cannot go on, or may be further on than this validator knows.
     pub wait: Option<Wait>,
+    /// Whether it waits only for its witness, and may answer clients on the word of a quorum of the others.
+    pub only_abstains: bool,
 }
 
 /// Controls a running validator. Dropping it changes nothing.
@@ -189,6 +191,7 @@ impl Voter {
             voters: attendance.voters(),
             remotely_witnessed: attendance.remotely_witnessed() + usize::from(gate.keeper.is_remote()),
             wait: diagnose(&self.post, &findings),
+            only_abstains: only_abstains(&self.post, &findings),
         }
     }
 

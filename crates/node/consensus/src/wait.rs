@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt};
 use stepwise_signer::Trouble;
 use stepwise_types::{Names, PublicKey};
 
-/// Why a validator that has started can neither vote nor answer clients.
+/// Why a validator that has started cannot vote. Unless [`crate::Status::only_abstains`], it answers no client either.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Wait {
     /// It is still learning how far the chain got, as are these validators. That is part of any start.

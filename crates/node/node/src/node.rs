@@ -102,6 +102,11 @@ impl Node {
         self.0.voting.claims.note(height);
     }
 
+    /// Why this validator does not vote, if that does not keep it from serving.
+    pub fn abstention(&self) -> Option<stepwise_consensus::Wait> {
+        self.0.voting.abstention()
+    }
+
     /// The node's condition.
     pub fn health(&self) -> Health {
         let Parts { env, chain, life, voting, laggards, pool, work, .. } = &*self.0;

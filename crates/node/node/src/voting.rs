@@ -3,7 +3,7 @@
 use crate::{env::Env, life::Life, recovery::Claims};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc};
-use stepwise_consensus::{Committee, Status, Voter};
+use stepwise_consensus::{Committee, Status, Voter, Wait};
 use stepwise_lifecycle::Phase;
 use stepwise_types::{Header, PublicKey, Seal, quorum};
 
@@ -85,6 +85,12 @@ impl Voting {
             let view = term.committee.as_ref().and_then(|it| it.sealed_view(header, seal));
             term.has_outlived_earlier_votes = view >= Some(first);
         }
+    }
+
+    /// Why it does not vote, if it may serve all the same. Another process may then be voting with its key, so what it
+    /// knows itself is no part of a quorum.
+    pub fn abstention(&self) -> Option<Wait> {
+        self.read(|status| status.wait.clone().filter(|_| status.only_abstains))
     }
 
     /// Whether the node has applied every block that a vote from before its restart can have made final.

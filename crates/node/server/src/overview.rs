@@ -54,14 +54,14 @@ pub fn status(app: &App, state: &State) -> api::Status {
         void: app.node.void_after(header),
         node,
     };
-    status.node.notices = notices(&status.node, Some((&status, &app.recent.blocks())));
+    status.node.notices = notices(&status.node, app.node.abstention(), Some((&status, &app.recent.blocks())));
     status
 }
 
 /// The node alone, for when it does not serve.
 pub fn node(app: &App) -> api::NodeStatus {
     let (node, _) = without_notices(app, app.node.standing());
-    api::NodeStatus { notices: notices(&node, None), ..node }
+    api::NodeStatus { notices: notices(&node, app.node.abstention(), None), ..node }
 }
 
 /// The node alone, with the verdict on what its peers have just said.

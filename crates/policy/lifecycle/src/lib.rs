@@ -12,7 +12,7 @@
 //! A node serves only while all of these are true:
 //!
 //! 1. It has not halted, and nothing obstructs it.
-//! 2. If it is a validator, it has rejoined consensus, and consensus waits for nobody.
+//! 2. If it is a validator, it has rejoined consensus, and consensus waits for nobody but its own witness.
 //! 3. It holds a state, has caught up, and has not fallen far behind a block that is known to be final.
 //! 4. It has lately caught up or committed a block.
 //! 5. It has reached a tip that enough peers showed lately. A flow of blocks proves nothing, since they may be old.

@@ -3,7 +3,20 @@
 use super::{caller::Findings, replies::Post};
 use crate::wait::Wait;
 use std::collections::BTreeSet;
-use stepwise_signer::{Signer, Standing};
+use stepwise_signer::{Signer, Standing, Trouble};
+
+/// Whether the node has applied all that was final when it started.
+fn has_arrived(Post { progress, .. }: &Post) -> bool {
+    progress.certificates().serves_from().is_some_and(|it| progress.applied() >= it)
+}
+
+/// Whether its witness is silent, and the others are enough to say how far the chain is.
+pub fn only_abstains(post: &Post, findings: &Findings) -> bool {
+    post.gate.read(|signer| matches!(signer.trouble(), Some(Trouble::Unreachable(_))))
+        && findings.is_current
+        && has_arrived(post)
+        && post.attendance.connected().len() >= post.committee.quorum()
+}
 
 /// Once the roll call is answered, this is `None` only if the node may serve.
 pub fn diagnose(post: &Post, findings: &Findings) -> Option<Wait> {
@@ -16,8 +29,7 @@ pub fn diagnose(post: &Post, findings: &Findings) -> Option<Wait> {
     }
     let (timeouts, (view, idle), own) = (pacer.timeouts(), pacer.view(), post.standing());
     let is_current = findings.is_current;
-    let has_arrived = progress.certificates().serves_from().is_some_and(|it| progress.applied() >= it);
-    let until_arrival = (!has_arrived).then(|| Wait::Briefly(BTreeSet::new()));
+    let until_arrival = (!has_arrived(post)).then(|| Wait::Briefly(BTreeSet::new()));
     if is_current && (view == 0 || idle < timeouts.view() + timeouts.retry) {
         return until_arrival;
     }

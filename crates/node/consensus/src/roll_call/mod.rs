@@ -11,7 +11,7 @@ mod tests;
 mod wire;
 
 pub use caller::RollCall;
-pub use diagnosis::diagnose;
+pub use diagnosis::{diagnose, only_abstains};
 pub use inquiry::Inquiry;
 pub use replies::Post;
 pub use wire::Message;

@@ -100,7 +100,7 @@ impl Seating {
                 }
             }
             // A wait that is over within a moment is part of any start.
-            let wait = self.life.status().wait().cloned();
+            let wait = self.life.status().wait().cloned().or(self.voting.abstention());
             if wait != logged.0 && self.env.host.elapsed() >= logged.1 + LOG_PAUSE {
                 wait.iter().for_each(|wait| tracing::warn!("{}", wait.naming(&self.env.names)));
                 logged = (wait, self.env.host.elapsed());
@@ -189,7 +189,8 @@ impl Seating {
 
     fn heed(&self, voter: &Voter, status: Status, first_tip: Option<Height>, data: &Data) {
         self.life.tell(Event::HeardFinal(status.tip.unwrap_or(0)));
-        let (wait, is_current) = (status.wait.clone(), status.is_current);
+        let (wait, is_current) = (status.wait.clone().filter(|_| !status.only_abstains), status.is_current);
+        let lacks_witness = matches!(status.wait, Some(Wait::Witness(_)));
         self.voting.reported(status);
         self.life.tell(Event::Waits(wait));
         let (status, state) = self.life.snapshot();
@@ -201,6 +202,12 @@ impl Seating {
         if self.voting.take_fetched()
             && let Some(Sealed { header, seal }) = data.sealed()
         {
+            // Consensus enters no view while it waits for the witness, but clients' transactions must find the leader.
+            if lacks_witness
+                && let Some(view) = self.voting.committee().and_then(|it| it.sealed_view(&header, &seal))
+            {
+                self.voting.entered(view + 1);
+            }
             voter.raise_floor(header, seal);
         }
         // A node that is fetching a state cannot say that a change is off.

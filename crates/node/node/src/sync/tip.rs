@@ -89,7 +89,7 @@ impl Tips {
     /// Waits until this node has applied every block that it and a quorum have run. Any of those may be final
     /// elsewhere already. A peer that names too high a block is only not counted.
     async fn has_settled(&self, peers: &Peers) -> bool {
-        let own = usize::from(self.voting.has_outlived_earlier_votes());
+        let own = usize::from(self.voting.has_outlived_earlier_votes() && self.voting.abstention().is_none());
         let enough = quorum(peers.epochs().latest().committee.members().len()) - own;
         let reach = |height| {
             let mut heights = self.life.heights();
@@ -116,7 +116,7 @@ impl Tips {
     }
 
     /// One round, which fails with what the node waits for. A validator needs a quorum of the latest term, with
-    /// itself. A follower has to trust an upstream node that says it is up to date.
+    /// itself unless its witness is down. A follower has to trust an upstream node that says it is up to date.
     pub async fn ask(self: &Arc<Self>, peers: &Peers) -> Result<Height, String> {
         self.ask_so_many(peers, quorum).await
     }
@@ -128,7 +128,11 @@ impl Tips {
     ) -> Result<Height, String> {
         let (asked, latest) = (self.env.host.elapsed(), peers.epochs().latest().clone());
         let (term, validators) = (latest.committee.term(), latest.committee.members().len());
-        let enough = if self.env.identity.is_some() { needed(validators) - 1 } else { 1 };
+        let enough = match self.env.identity {
+            Some(_) if self.voting.abstention().is_some() => (needed(validators) - 1).max(quorum(validators)),
+            Some(_) => needed(validators) - 1,
+            None => 1,
+        };
         self.life.tell(Event::HeardFinal(handed_over(&latest)));
         self.losses.forget_lost(peers);
         let wait = |reason: String| match self.env.identity {

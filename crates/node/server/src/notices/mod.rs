@@ -92,8 +92,12 @@ impl Finding {
 }
 
 /// The notices that apply, the gravest first. A node that serves also has a status and its latest blocks.
-pub fn notices(node: &NodeStatus, served: Option<(&Status, &[RecentBlock])>) -> Vec<Notice> {
-    let mut findings = Vec::from_iter(node::findings(node));
+pub fn notices(
+    node: &NodeStatus,
+    abstention: Option<stepwise_node::Wait>,
+    served: Option<(&Status, &[RecentBlock])>,
+) -> Vec<Notice> {
+    let mut findings = Vec::from_iter(node::findings(node, abstention));
     if let Some((status, blocks)) = served {
         findings.extend(Chain { status, blocks }.findings());
         findings.extend(governance::findings(status));

@@ -4,13 +4,18 @@ use super::{Finding, Kind, words};
 use stepwise_node::{Unavailable, Wait};
 use stepwise_types::api::{Condition, NodeStatus, Voters};
 
-pub fn findings(node: &NodeStatus) -> impl Iterator<Item = Finding> {
+const MEND_WITNESS: &str = "Start its witness, or mend the connection to it.";
+
+pub fn findings(node: &NodeStatus, abstention: Option<Wait>) -> impl Iterator<Item = Finding> {
     let is_idle = node.condition == Condition::Serving && !node.voting;
     let idle = node.voters.as_ref().filter(|it| is_idle && it.voting >= it.quorum).map(|_| {
         Kind::NotVoting
             .because("This validator serves clients, but does not vote yet.")
             .then("Stop no other validator.")
     });
+    let idle = abstention
+        .map(|wait| Kind::NotVoting.because(sentence(&wait.to_string())).then(MEND_WITNESS))
+        .or(idle);
     let clocks = node
         .clock_trouble
         .as_deref()
@@ -29,7 +34,7 @@ fn condition(node: &NodeStatus) -> Option<Finding> {
     Some(match node.condition {
         Condition::Serving => return None,
         Condition::Syncing if node.reason.as_ref()?.starts_with(&lacks_witness) => {
-            Kind::Syncing.because(reason).then("Start its witness, or mend the connection to it.")
+            Kind::Syncing.because(reason).then(MEND_WITNESS)
         }
         Condition::Syncing => Kind::Syncing
             .because(match node.applied_time_ms {

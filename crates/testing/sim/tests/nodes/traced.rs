@@ -45,9 +45,38 @@ fn serves_without_its_witness(restarts: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it refuses clients")]
-fn known_issue_a_validator_serves_while_its_witness_is_down() {
-    assert_eq!([false, true].map(serves_without_its_witness), [true; 2], "known issue: it refuses clients");
+fn a_validator_serves_while_its_witness_is_down() {
+    assert_eq!([false, true].map(serves_without_its_witness), [true; 2], "it refuses clients");
+}
+
+#[test]
+fn a_restored_validator_without_its_witness_serves_only_on_a_quorum_of_others_and_passes_payments_on() {
+    simulate(1, async |cluster| {
+        cluster.all_vote(ALL).await;
+        cluster.grow(10).await;
+        cluster.crash_all(&[2, 3]).await;
+        let last = cluster.held(0);
+        restore_to_the_start(cluster, 3);
+        cluster.sites[3].remote_witness.clone().unwrap().set_down(true);
+        let votes = cluster.sim.count_votes(&cluster.sites[3].identity());
+        cluster.start(3).await;
+        for _ in 0..100 {
+            cluster.pass(BLOCK_TIME / 5).await;
+            assert_eq!(cluster.height(3), None, "it serves on the word of two others");
+        }
+        cluster.start(2).await;
+        cluster.until("it served", || cluster.height(3).is_some()).await;
+        assert!(cluster.height(3) >= Some(last));
+        for _ in ALL {
+            let before = cluster.held(3);
+            cluster.pay(3).await;
+            cluster.reach(before + 5, &[0, 3]).await;
+            let history = cluster.node(0).history().unwrap();
+            let has_payment = |height| !history.block(height).unwrap().unwrap().body.transactions.is_empty();
+            assert!((before + 1..=before + 5).any(has_payment), "it kept a payment to itself");
+        }
+        assert_eq!(cluster.sim.count_votes(&cluster.sites[3].identity()), votes);
+    });
 }
 
 /// A loss gives up the epoch in which node 4 joined. That node keeps the handover, and hears of no recovery. A follower
