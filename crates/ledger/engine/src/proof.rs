@@ -46,10 +46,10 @@ impl State {
 
     /// The modules that a query may run.
     fn query_modules(&self) -> impl Iterator<Item = &Hash> {
-        let migration = self.system.open_migration();
-        let converting = migration
-            .into_iter()
-            .flat_map(|it| it.converters.iter().chain([&it.old_code]).chain(it.definers.iter().flatten()));
+        let converting = self.system.open_migration().into_iter().flat_map(|it| {
+            let readers = it.ownership.reader.iter().chain(&it.ownership.old_reader);
+            it.converters.iter().chain([&it.old_code]).chain(it.definers.iter().flatten()).chain(readers)
+        });
         converting.chain([&self.system.code_hash])
     }
 }

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use std::sync::Arc;
-use stepwise_engine::{Runtimes, State, check_query};
+use stepwise_engine::{Runtimes, State, check_query, modules_of_proof};
 use stepwise_fixtures::ledger::*;
 use stepwise_types::Phase;
 
@@ -86,4 +86,25 @@ fn a_fold_is_proven_too_and_an_account_that_waits_for_it_has_no_proof() {
         }
         assert!(refused > 0, "the large account waits at first");
     }
+}
+
+#[test]
+fn a_proof_has_the_module_that_reads_the_old_owners_after_other_rules_have_replaced_it() {
+    let mut chain = Chain::on_v2(&accounts(30, 4));
+    for name in ["marrow-v2.1", "marrow-v3"] {
+        chain.prepare(name);
+        chain.block(0, &[]);
+    }
+    let ([query, ..], state) = (queries("a7"), &chain.state);
+    assert_eq!((state.system().layout, chain.phase()), (3, Phase::Migrating));
+    let (answer, proof) = state.prove_query(&query).unwrap();
+    assert_eq!(check(&Runtimes::default(), state, &query, &proof).as_ref(), Ok(&answer));
+
+    let (checker, (_, compact)) = (Runtimes::default(), state.prove_query_without_code(&query).unwrap());
+    for hash in
+        modules_of_proof(&Arc::new(state.genesis_document().clone()), state.header(), &compact).unwrap()
+    {
+        checker.compile(&state.code(&hash).unwrap().unwrap()).unwrap();
+    }
+    assert_eq!(check(&checker, state, &query, &compact), Ok(answer));
 }
