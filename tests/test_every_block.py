@@ -74,6 +74,7 @@ def an_upgrade_that_is_undone(net):
 def a_correction(net):
     net.run("snapshot", "save", "--out=before")
     net.migrate("faulty/marrow-v2-wrong", "--skip-trial")
+    net.run("correction", "begin", ALL)
     net.motion("hold")
     net.run("snapshot", "save", "--out=now")
     code = RUNTIMES / "marrow-v2-correction.wasm"
