@@ -74,7 +74,6 @@ def an_upgrade_that_is_undone(net):
 def a_correction(net):
     net.run("snapshot", "save", "--out=before")
     net.migrate("faulty/marrow-v2-wrong", "--skip-trial")
-    net.run("correction", "begin", ALL)
     net.motion("hold")
     net.run("snapshot", "save", "--out=now")
     code = RUNTIMES / "marrow-v2-correction.wasm"
@@ -83,6 +82,7 @@ def a_correction(net):
     for step in [["propose", "calls", ALL], ["stop", ALL], ["propose", "calls", ALL], ["send", "calls"]]:
         net.run("correction", *step)
     net.motion("lift")
+    net.run("correction", "begin", ALL)
 
 
 def currencies(net):
