@@ -2,9 +2,10 @@
 
 import json
 import os
+import shutil
 
 import urllib3
-from harness import HANG_SECONDS, PROGRAM, RUNTIMES, eventually, fetch, follower, running
+from harness import HANG_SECONDS, PROGRAM, ROOT, RUNTIMES, as_released, eventually, fetch, follower, running
 from operators import Operators
 from stepwise_client import Client, calls
 
@@ -61,3 +62,36 @@ def test_only_a_declared_change_of_owner_takes_effect_and_every_node_knows_it(tm
         with node():
             assert answers(api, end) == ran
         assert not list(tmp_path.glob("**/owners"))
+
+
+def test_under_protocol_4_only_the_untried_upgrades_from_before_a_nodes_update_are_served(tmp_path):
+    with Operators(tmp_path, 4) as net:
+        api, home = f"http://{follower(net, 'follower')}", tmp_path / "follower"
+        member = Client(net.apis[:1], net.run("status")["chain_id"]).account(GIANT).value.owner
+
+        def enact(module):
+            height = net.lock_in("--skip-trial", f"--code={ROOT}/runtimes/released/{module}.wasm")
+            eventually("the follower", lambda: fetch(f"{api}/v1/status?min_height={height}"))
+            net.await_phase("finished")
+            return height
+
+        def answer(api, first):
+            def look():
+                url = f"{api}/v1/feed?from={first}&until={first}&owner={member}"
+                status = fetch(f"{api}/readyz") and urllib3.request("GET", url, retries=False).status
+                return status != 503 and status
+
+            return eventually("an answer", look)
+
+        with running(as_released(home), tmp_path / "old.log"):
+            before = enact("0.7.0/marrow-v2")
+        # This is how 0.7.0 left a home, since it compared nothing.
+        shutil.rmtree(home / "owners")
+        with running([PROGRAM, "node", "--home", home], tmp_path / "updated.log"):
+            assert [answer(node, 1) for node in (api, net.apis[0])] == [200, 410]
+            shutil.copytree(home / "owners", net.homes[0] / "owners", dirs_exist_ok=True)
+            assert answer(net.apis[0], 1) == 200
+            after = enact("0.7.0/marrow-v3")
+        with running([PROGRAM, "node", "--home", home], tmp_path / "restarted.log"):
+            eventually("a later block", lambda: fetch(f"{api}/v1/status?min_height={after + 1}"))
+            assert [answer(api, first) for first in (before, after, after + 1)] == [410, 410, 200]

@@ -11,6 +11,7 @@
 
 mod data;
 mod disks;
+mod inherited;
 mod epochs;
 mod error;
 mod history;
@@ -19,6 +20,7 @@ mod snapshot;
 mod sync;
 
 pub use data::{Data, Dispute, Options};
+pub use inherited::{inherited_height, note_inherited_height};
 pub use disks::{Disks, Storage, read_record, write_record};
 pub use error::{Error, Result};
 pub use history::{History, Retention};

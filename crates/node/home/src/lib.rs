@@ -128,6 +128,7 @@ impl Home {
     /// Fills a home that has no state from a genesis folder, or from a snapshot of its own chain.
     pub fn seed(&self, snapshot: &Snapshot) -> Result<(), HomeError> {
         let (_lock, data) = (self.lock_as_owner()?, self.data()?);
+        self.note_inherited_height()?;
         let seeded =
             if snapshot.state().height() == 0 { data.found(snapshot) } else { data.restore(snapshot, false) };
         seeded.map(drop).map_err(at(&self.dir))
@@ -184,6 +185,20 @@ impl Home {
     /// Where consensus keeps its votes and recent blocks.
     pub fn consensus_dir(&self) -> PathBuf {
         self.dir.join(CONSENSUS_FOLDER)
+    }
+
+    /// Where it is written what the upgrades before protocol 6 did to owners.
+    pub fn owners_dir(&self) -> PathBuf {
+        self.dir.join("owners")
+    }
+
+    /// Notes once which blocks an earlier release has left in a locked home. Only those before protocol 5 need that.
+    pub fn note_inherited_height(&self) -> Result<(), HomeError> {
+        if self.genesis.params.protocol.rules().is_ok_and(|rules| rules.lists_changes_of_owner) {
+            return Ok(());
+        }
+        let (folder, disks) = (self.owners_dir(), Disks::at(&self.dir).map_err(at(&self.dir))?);
+        stepwise_chain::note_inherited_height(&folder, &self.genesis.chain_id(), &disks).map_err(at(&folder))
     }
 
     /// The disks that a node in this home runs on.

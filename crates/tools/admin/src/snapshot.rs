@@ -50,6 +50,7 @@ pub async fn home_on_history_of(
 /// It never removes one that the node's archive lacks.
 pub fn restore(home: &Home, snapshot: &Snapshot, discard_newer: bool) -> Result<Data> {
     snapshot.check_restores(home.genesis())?;
+    home.note_inherited_height()?;
 
     let storage = storage_as_last_run(home)?;
     let has_met_fork = stepwise_node::recorded_halt(&*storage.home).is_some_and(|halt| halt.is_fork());

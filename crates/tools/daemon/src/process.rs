@@ -44,6 +44,10 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
     if let Err(error) = home.close_to_others().and(home.check_keys_are_private()) {
         tracing::warn!("{error}");
     }
+    // A node whose disk is full must still start, to make room.
+    if let Err(error) = home.note_inherited_height() {
+        tracing::warn!("{error}");
+    }
     rayon::ThreadPoolBuilder::new().num_threads(home.config().threads).build_global()?;
     restart::on_panic(home);
 
@@ -91,7 +95,7 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
             names: home.names()?,
             desk,
             statements: home.config().statements.then(|| home.dir().join("statements")),
-            owners: home.dir().join("owners"),
+            owners: home.owners_dir(),
             identity: home.keys().map(|keys| keys.identity.clone()),
         };
         let server = api_threads.spawn(stepwise_server::serve(node.clone(), options));

@@ -32,7 +32,7 @@ impl Upgrades {
             let detail = format!(
                 "it cannot tell who owned an account before the upgrade in block {upgrade}, which is older than protocol 6, \
                  and for which it knows of no trial. Start at block {}, or ask another follower. This node's operator can \
-                 copy the files in owners/ from a node that ran that block on 0.8.0",
+                 copy the files in owners/ from a node that ran that block on 0.8.0 or earlier",
                 upgrade + 1
             );
             Err(Problem::new(Cause::Pruned, detail))

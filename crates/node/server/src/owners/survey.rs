@@ -6,7 +6,7 @@ use super::{Moved, Upgrades};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
-use stepwise_chain::{Error, History, read_record};
+use stepwise_chain::{Error, History, inherited_height, read_record};
 use stepwise_engine::{Ending, Fault, State};
 use stepwise_inspect::describe;
 use stepwise_state::OsDisk;
@@ -38,8 +38,6 @@ pub struct EarlyUpgrades {
     headers: Mutex<BTreeMap<Height, Header>>,
     /// Whether a module declares a change of owners.
     declared: Mutex<BTreeMap<Hash, bool>>,
-    /// Whether it has a section on owners that is not empty.
-    speaking: Mutex<BTreeMap<Hash, bool>>,
     /// With the hash of the state's block.
     latest: Mutex<Option<(Hash, Arc<Upgrades>)>>,
 }
@@ -108,8 +106,9 @@ impl Survey<'_> {
                 }
                 Some(Comparison::Unusable) => unknown.push(terms),
                 _ if self.is_vouched(&terms, &layouts)? => {}
-                // 0.7.0 may have run that block, and compared nothing. Its members must keep their history.
-                _ if !rules.lists_changes_of_owner && !self.speaks_of_owners(&terms.code_hash)? => {}
+                // 0.7.0 compared nothing, and its members must keep the history that 0.8.0 gave them.
+                _ if !rules.lists_changes_of_owner
+                    && height <= inherited_height(&self.known.dir, &state.chain_id()) => {}
                 _ => unknown.push(terms),
             }
             layouts.push(layout);
@@ -158,17 +157,6 @@ impl Survey<'_> {
         let declares = describe(&code).ok().flatten().is_some_and(|it| declares_new_owners(&json!(it)));
         self.known.declared.lock().insert(terms.code_hash, declares);
         Ok(!declares)
-    }
-
-    /// Whether a module says anything about owners, as none did that 0.7.0 or 0.8.0 built.
-    fn speaks_of_owners(&self, code: &Hash) -> Result<bool, Fault> {
-        if let Some(speaks) = self.known.speaking.lock().get(code) {
-            return Ok(*speaks);
-        }
-        let speaks = self.state.code(code)?.is_some()
-            && self.state.compiled(code)?.manifest().ownership != Default::default();
-        self.known.speaking.lock().insert(*code, speaks);
-        Ok(speaks)
     }
 
     /// Whether a migration may have been open just before an upgrade, which follows those to the `earlier` layouts.

@@ -63,6 +63,12 @@ impl Node {
         file
     }
 
+    /// Leaves the file that says that an earlier release had the blocks up to `height`.
+    fn inherit(&self, height: Height) {
+        let name = format!("v1-{}-inherited", self.chain.state.chain_id());
+        stepwise_chain::write_record(&stepwise_state::OsDisk::new(self.folder.path()), &name, &height).unwrap();
+    }
+
     /// Authorizes an upgrade, and cancels it.
     fn cancel(&mut self, module: &str, mode: Mode) {
         let terms = Upgrade { mode, skip_trial: true, ..self.chain.terms(module) };
@@ -377,7 +383,19 @@ fn a_node_that_missed_a_sound_untried_upgrade_gives_the_blocks_before() {
 fn members_keep_the_blocks_before_an_untried_upgrade_of_protocol_4() {
     let mut node = Node::of(Chain::on_protocol(4, &accounts(3, 0)));
     let height = node.enact("../released/0.7.0/marrow-v2", Mode::Final, true);
+    node.inherit(height);
     assert_eq!(node.page((bank(), None), 1, false).unwrap(), (2, height));
+}
+
+#[test]
+fn under_protocol_4_an_old_module_that_is_enacted_untried_after_the_update_gives_no_history_away() {
+    let mut node = Node::of(Chain::on_protocol(4, &accounts(3, 0)));
+    let height = node.enact("../released/faulty/marrow-v2-mirrored", Mode::Final, true);
+    node.inherit(height - 1);
+    for member in [bank(), heir()] {
+        assert!(node.page((member, None), 1, true).unwrap_err().is(Cause::Pruned));
+        assert!(node.page((member, None), height + 1, true).is_ok());
+    }
 }
 
 #[test]
