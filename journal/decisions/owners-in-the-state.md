@@ -62,11 +62,21 @@ Two calls could hide a change under protocol 5: a payment that changed at most 1
 `owners/` is only read. An upgrade of protocol 5 counts as tried, dropped or undone only if the state, a header or the history archive shows it. The state alone does so for the latest migration, for an upgrade that brought a new layout, and for a module that never ran.
 The rest is refused, which is new in one case: new rules between two migrations, on a node that no longer has that header anywhere.
 
-What cannot be known stays as it was. A tried upgrade of protocol 5 rests on the trial's word, and an upgrade of protocol 4 without a file is taken to have moved nothing if an earlier release may have built its module. To refuse those would take history from members that have it today.
-At first that held for every module under protocol 4, and `tests/test_owners.py` showed an account's history follow a new one. Such an upgrade is now refused. An old faulty module that is enacted untried under protocol 4, between a node's update and the raise, still goes unseen, where 0.8.0 compared.
+A tried upgrade of protocol 4 or 5 still rests on the trial's word, and protocol 4 lists no call. To refuse those would refuse nearly every chain its history, so K79 stays open for those blocks.
+
+0.7.0 compared nothing, so 0.8.0 took an untried upgrade of protocol 4 without a file to have moved nothing. Without the comparison, that guess also covered upgrades that a node ran after its update.
+
+| Which untried upgrades of protocol 4 are served without a file | Why not, or why |
+|---|---|
+| All. Built first | `tests/test_owners.py` showed an account's history follow it |
+| Those whose module an earlier release may have built. Built second | An old faulty module went unseen, where 0.8.0 compared |
+| None | Every node of a chain with a sound repair under 0.7.0 would refuse for good |
+| All, but tools and pools refuse new ones | Followers are updated first, while validators and tools are still 0.8.0's. It would also block a repair during an update |
+| **Those that the home had when this release first took it** | No updated node loses an answer, and none guesses where 0.8.0 compared. A new node refuses until it gets a copy of `owners/`, as under protocol 5 |
+
+That height is the one file that a node writes in `owners/`. If the write fails, the node warns and starts, since a full disk must not keep it from making room. It then notes a later height.
 
 ## Checks
 
 `engine/tests/engine/owners.rs`, `server/src/routes/feed/owner_tests.rs` and `tests/test_handovers.py`.
-The outside script for the missed repair needs a repair that changes an owner, which now parks. It was run with `marrow-v2-hand-over` and no trial in its place, and unchanged with validators on 0.8.0 and the follower on this release.
-Both held with their controls, as did the script for a restore from the archive. In the script for full disks, 133 of 212 MB stayed free. Its control held with a longer notice, which a complete trial now needs.
+[A later test](trial-of-upgrades-and-owners.md) says how the outside scripts fared. In the first runs all held, two of them adapted, and 133 of 212 MB stayed free in the script for full disks.

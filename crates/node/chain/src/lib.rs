@@ -11,20 +11,20 @@
 
 mod data;
 mod disks;
-mod inherited;
 mod epochs;
 mod error;
 mod history;
 mod history_archive;
+mod inherited;
 mod snapshot;
 mod sync;
 
 pub use data::{Data, Dispute, Options};
-pub use inherited::{inherited_height, note_inherited_height};
 pub use disks::{Disks, Storage, read_record, write_record};
 pub use error::{Error, Result};
 pub use history::{History, Retention};
 pub use history_archive::{CheckedArchive, HistoryArchive, Objects};
+pub use inherited::{inherited_height, note_inherited_height};
 pub use snapshot::{Archived, Snapshot, Writer};
 pub use stepwise_trust::{Epochs, Handover, Sealed, Tenure};
 pub use sync::{

@@ -66,7 +66,8 @@ impl Node {
     /// Leaves the file that says that an earlier release had the blocks up to `height`.
     fn inherit(&self, height: Height) {
         let name = format!("v1-{}-inherited", self.chain.state.chain_id());
-        stepwise_chain::write_record(&stepwise_state::OsDisk::new(self.folder.path()), &name, &height).unwrap();
+        stepwise_chain::write_record(&stepwise_state::OsDisk::new(self.folder.path()), &name, &height)
+            .unwrap();
     }
 
     /// Authorizes an upgrade, and cancels it.
@@ -403,4 +404,36 @@ fn under_protocol_4_an_untried_module_of_this_release_gives_no_history_away() {
     let mut node = Node::of(Chain::on_protocol(4, &accounts(3, 0)));
     node.enact("faulty/marrow-v2-swap-owner", Mode::Final, true);
     assert!(node.page((heir(), None), 1, true).unwrap_err().is(Cause::Pruned));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the heir gets the history")]
+fn known_issue_under_protocol_4_a_call_does_not_give_an_accounts_history_away() {
+    let mut node = Node::of(Chain::on_protocol(4, &accounts(3, 0)));
+    node.enact("marrow-v2-correction", Mode::Final, false);
+    node.chain.sweep();
+    assert_eq!(node.chain.decide(Action::Call(node.giving("a2", heir()))), None);
+    node.chain.raise();
+    node.assert_heir_gets_no_history();
+}
+
+#[test]
+#[should_panic(expected = "known issue: the heir gets the history")]
+fn known_issue_under_protocol_5_a_tried_upgrade_does_not_give_an_accounts_history_away() {
+    let mut node = Node::on_protocol_5();
+    node.enact("faulty/marrow-v2-swap-owner", Mode::Final, false);
+    node.chain.sweep();
+    node.chain.raise();
+    node.assert_heir_gets_no_history();
+}
+
+#[test]
+#[should_panic(expected = "known issue: a missed upgrade hides the blocks before it")]
+fn known_issue_a_node_that_missed_a_sound_untried_upgrade_of_protocol_5_gives_the_blocks_before() {
+    let mut node = Node::on_protocol_5();
+    node.enact("marrow-v2", Mode::Final, true);
+    node.chain.sweep();
+    node.chain.raise();
+    let page = node.page((bank(), None), 1, false);
+    assert!(page.is_ok(), "known issue: a missed upgrade hides the blocks before it");
 }
