@@ -108,7 +108,7 @@ impl Survey<'_> {
                 _ if self.is_vouched(&terms, &layouts)? => {}
                 // 0.7.0 compared nothing, and its members must keep the history that 0.8.0 gave them.
                 _ if !rules.lists_changes_of_owner
-                    && height <= inherited_height(&self.known.dir, &state.chain_id()) => {}
+                    && height <= inherited_height(&self.known.dir, state.chain_id()) => {}
                 _ => unknown.push(terms),
             }
             layouts.push(layout);
