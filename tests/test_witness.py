@@ -121,6 +121,14 @@ def test_with_remote_witnesses_a_power_cut_needs_no_person_though_one_stays_off(
     goes_on(devnet.apis[:3], height)
 
 
+@pytest.mark.parametrize("devnet", [{"accounts": 50, "options": ["--witnesses"]}], indirect=True)
+def test_a_devnets_newcomer_gets_the_witness_of_the_validator_that_it_replaces(devnet):
+    devnet.run("devnet", "replace", "--dir=net", "--node=1")
+    newcomer = json.loads((devnet.folder / "net/devnet.json").read_text())["nodes"][1]
+    assert node(newcomer["api"].rstrip("/"))["voting"]
+    assert "node" in json.loads((Path(newcomer["home"]) / "witness.json").read_text())["holder"]
+
+
 def an_hour_ahead(folder):
     """The variables that give a node such a wall clock."""
     source, library = ROOT / "tests/faulty_machine.c", folder / "faulty.so"

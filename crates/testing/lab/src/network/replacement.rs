@@ -8,7 +8,7 @@ use stepwise_client::{Nodes, governance};
 use stepwise_consensus::Keys;
 use stepwise_home::{Config, Home};
 use stepwise_types::{Names, Newcomer, RosterChange, api::Ending, governance::Action};
-use stepwise_witness::{Memory, note_new_key};
+use stepwise_witness::{Memory, Wards, note_new_key};
 
 /// A newcomer that has not fetched the state in time gets twice as long, this often.
 const ATTEMPTS: u32 = 7;
@@ -43,6 +43,9 @@ impl Devnet {
         let name = (2..).map(|turn| format!("node{index}-{turn}")).find(is_free).expect("some name is free");
         let home = Home::create(&self.dir.join(&name), &config, homes[index].genesis(), Some(&keys))?;
         note_new_key(&Memory::own()?, &keys.identity)?;
+        if let Some(witness) = self.witnesses.get(index) {
+            Wards::of(&witness.home).admit(keys.identity.public())?;
+        }
         for known in self.nodes.iter().filter_map(|node| Home::open(&node.home).ok()) {
             home.add_names(&known.names()?)?;
         }
