@@ -348,6 +348,11 @@ impl Node {
         self.0.clock.trouble().map(|trouble| trouble.to_string())
     }
 
+    /// Why a follower takes no blocks although its upstream nodes may have some.
+    pub fn follower_wait(&self) -> Option<String> {
+        self.0.tips.peers().filter(|_| self.0.env.identity.is_none())?.unconfirmed().map(str::to_owned)
+    }
+
     /// What this validator would take the time to be, while it does not know.
     pub fn time_guess(&self) -> Option<stepwise_types::api::TimeGuess> {
         self.0.clock.guess()

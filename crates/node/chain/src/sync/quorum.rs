@@ -93,6 +93,11 @@ impl Peers {
         Err(Error::Retry(WAIT.to_owned()))
     }
 
+    /// Why the node takes nothing from its peers, if [`Peers::confirm`] has failed since they last gave a quorum's answer.
+    pub fn unconfirmed(&self) -> Option<&'static str> {
+        self.freshness().quiet_since.map(|_| WAIT)
+    }
+
     /// Renews the confirmation ahead of need, so that no block waits for it, not even a chain's last.
     pub async fn stay_confirmed(&self) -> Infallible {
         loop {

@@ -389,6 +389,22 @@ fn an_upstream_nodes_word_stands_in_for_a_quorums_only_below_protocol_6() {
 }
 
 #[test]
+fn a_follower_that_starts_during_a_stall_says_why_it_waits_until_a_quorum_answers() {
+    simulate_on(Protocol::newest(), 4, 1, async |cluster| {
+        cluster.reach(3, FOUNDERS).await;
+        cluster.crash_all(&[2, 3]).await;
+        let follower = cluster.add(Folders::default());
+        cluster.sites[follower].settings.upstream = vec![0];
+        cluster.start(follower).await;
+        cluster.pass(10 * BLOCK_TIME).await;
+        assert!(cluster.node(follower).follower_wait().is_some_and(|it| it.contains("no quorum")));
+        cluster.start_all(&[2, 3]).await;
+        cluster.reach(8, &[follower]).await;
+        assert_eq!(cluster.node(follower).follower_wait(), None);
+    });
+}
+
+#[test]
 #[should_panic(expected = "known issue: it took given-up blocks")]
 fn known_issue_a_restored_validator_that_reaches_only_an_old_home_takes_none_of_its_blocks() {
     simulate_on(Protocol::newest(), 4, 1, async |cluster| {
