@@ -120,11 +120,15 @@ impl Console {
     /// Takes the last step of a recovery: it runs `node accept-clock` with the true time, if the node asks for that.
     pub fn accept_clock_after_recovery(&self) {
         let asks = |node: Node| {
+            let awaits_first_block = |epochs: stepwise_chain::Epochs| {
+                let recovery = epochs.latest().handover.as_ref().and_then(|it| it.recovery());
+                recovery.is_some_and(|it| *node.heights().borrow() <= it.recovery.end())
+            };
             node.clock_trouble().is_some_and(|it| it.contains("node accept-clock"))
-                && node.epochs().is_ok_and(|epochs| epochs.term().recoveries > 0)
+                && node.epochs().is_ok_and(awaits_first_block)
         };
         if self.endpoint.node().is_some_and(asks) {
-            self.machine.move_clocks_ms(0);
+            self.machine.clock_memory().accept(0);
         }
     }
 

@@ -135,9 +135,8 @@ fn garble(world: &World, message: Bytes) -> Bytes {
 
 fn false_report(world: &World, report: &[u8]) -> Bytes {
     let Report { height, time_ms, .. } = match Update::decode(report).expect("the node sends words here") {
-        Update::Clock(time_ms) | Update::Guess(time_ms) => {
-            return Update::Clock(world.pick(&[0, time_ms, u64::MAX])).encode().into();
-        }
+        Update::Clock(time_ms) => return Update::Clock(world.pick(&[0, time_ms, u64::MAX])).encode().into(),
+        Update::Guess(time_ms) => return Update::Guess(world.pick(&[0, time_ms, u64::MAX])).encode().into(),
         Update::Staged(_) if world.scenario.has_idle_liars => {
             return Update::Staged(Staged { steps: 0, rate: 0 }).encode().into();
         }
