@@ -102,7 +102,9 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
         reason: health.unavailable.as_ref().map(|reason| {
             match (reason, time_guess.and(clock_trouble.clone())) {
                 (Unavailable::Stale | Unavailable::Syncing, Some(lost_time)) => lost_time,
-                (Unavailable::Syncing, None) => app.node.follower_wait().unwrap_or_else(|| reason.to_string()),
+                (Unavailable::Syncing, None) => {
+                    app.node.follower_wait().unwrap_or_else(|| reason.to_string())
+                }
                 _ => reason.to_string(),
             }
         }),
