@@ -156,7 +156,7 @@ impl History {
             }
             for ((account, key), body) in writes {
                 let name = digest(&(account, key));
-                if correction.is_none() && !is_listed || self.written.contains_key(&name) {
+                if !is_listed && (correction.is_none() || self.written.contains_key(&name)) {
                     self.written.insert(name, digest(body));
                 }
             }

@@ -198,6 +198,29 @@ async fn a_begun_correction_needs_no_hold_whenever_a_record_is_rewritten() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_record_that_is_written_before_and_after_the_list_begins_changes_no_root() {
+    for is_released_first in [false, true] {
+        let (mut chain, code) = (quiet_after(V2_WRONG, 6), module("marrow-v2-correction"));
+        reuse_a_hold(&mut chain);
+        assert!(!is_released_first || succeeds(&mut chain, release("a2", 2)));
+        chain.decide(Action::BeginCorrection);
+        let (early, _) = prepared(&chain, &code).await;
+        assert!(succeeds(&mut chain, if is_released_first { place("a2", 2, 5) } else { release("a2", 2) }));
+        let (late, file) = prepared(&chain, &code).await;
+        assert!(late.passed && late.terms == early.terms, "{late}");
+
+        if !is_released_first {
+            assert!(succeeds(&mut chain, place("a2", 2, 5)));
+        }
+        chain.authorize(&code);
+        chain.decide(Action::Correct(late.terms));
+        chain.block(messages_in(&file));
+        assert_eq!([memo(&chain, 2), memo(&chain, 9)], ["", "m9"]);
+        assert!(audit(&chain).await.passed);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_file_is_refused_unless_every_later_write_was_held_or_listed() {
     let (mut chain, code) = (quiet_after(V2_WRONG, 6), module("marrow-v2-correction"));
     let (_, unguarded) = prepared(&chain, &code).await;
