@@ -52,11 +52,14 @@ pub struct ImportOptions {
     #[arg(long)]
     pub keep_ids: bool,
     /// All that the file's writer does to memos, which is then undone. Without it, a memo that looks escaped is refused
-    #[arg(long, value_name = "ESCAPE", value_delimiter = ',')]
+    #[arg(long, value_name = "ESCAPE", value_delimiter = ',', default_value_if("keep_memos", "true", "quotes"))]
     pub memo_escapes: Vec<Escape>,
     /// Take a memo of digits for a memo, even if it could be the rest of a hold's id with a comma in it
-    #[arg(long)]
+    #[arg(long, default_value_if("keep_memos", "true", "true"))]
     pub numeric_memos: bool,
+    /// The older spelling of `--memo-escapes quotes --numeric-memos`
+    #[arg(long, hide = true, conflicts_with = "memo_escapes")]
+    pub keep_memos: bool,
     /// Go on though the new chain starts without these decisions of the exported chain's operators
     #[arg(long, value_name = "KIND", value_delimiter = ',')]
     pub drop: Vec<Dropped>,

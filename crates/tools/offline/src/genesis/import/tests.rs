@@ -44,6 +44,28 @@ fn export_of_kept(file: &str, format: Format) -> String {
 }
 
 #[test]
+fn named_entities_are_refused_until_they_are_undone() {
+    let file = |memo| format!("{HEADER}a,KEY,1,,,\na,,,1,1,{memo}\n");
+    let names = file("M&uuml;ller &ndash; 5&nbsp;&euro; &yuml;&apos;&diams;");
+    assert!(memos(&names, escaped(&[])).unwrap_err().contains("--memo-escapes html"));
+    assert_eq!(memos(&names, escaped(&[Escape::Html])).unwrap(), ["Müller – 5\u{a0}€ ÿ'♦"]);
+    assert_eq!(memos(&file("Smith&Sons; rent"), escaped(&[])).unwrap(), ["Smith&Sons; rent"]);
+}
+
+#[test]
+fn the_older_option_still_keeps_memos() {
+    use clap::{Args, FromArgMatches};
+    let parsed = |words: &[&str]| {
+        let matches = ImportOptions::augment_args(clap::Command::new("import")).get_matches_from(words);
+        ImportOptions::from_arg_matches(&matches).unwrap()
+    };
+    let file = format!("{HEADER}a,KEY,1,,,\na,,,1,1,C:\\temp\n");
+    let (older, plain) = (parsed(&["import", "--keep-memos"]), parsed(&["import"]));
+    assert!(older.numeric_memos && !plain.numeric_memos && memos(&file, plain).is_err());
+    assert_eq!(memos(&file, older).unwrap(), [r"C:\temp"]);
+}
+
+#[test]
 fn files_as_people_save_them_give_the_same_rows() {
     let expected = [
         json!({"account": "Zoë 1", "owner": key(1).public(), "balance": "9223372036854775807"}),
