@@ -18,6 +18,7 @@ A wrong guess: `correction send` said that nothing was authorized, just after `p
 - A follower was killed three times in its base's copy, and another three times in its replay. Others were off over H with a damaged state, with no state, or with no history either, and one had a damaged base. Each got the snapshot of H-1, and passed `verify` and `archive check`.
 - `snapshot restore --archive` brought a follower from its first base over an upgrade.
 - Followers of 0.8.0 with either archive were updated, still served the old migration, and archived the next.
+- With the fix, a correction of 1,715 calls ran beside about 2,500 calls of members, with a stop after 128, a state sync and a new follower. Three snapshots gave one root, every hold and balance matched the books of the client, and `verify` passed.
 - Exports with awkward ids and memos came back whole in both formats, in each direction between 0.8.0 and this build.
 - A hold on calls survived sorting and rewriting an export, `genesis from-snapshot`, `migrate` and the ceremony.
 - Of 45 small CSV and JSON files, six that 0.8.0 took now need `--memo-escapes none`. Each has a memo such as `C:\temp` or `AT&amp;T`, which reads in two ways.

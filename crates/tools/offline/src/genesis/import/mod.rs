@@ -52,7 +52,12 @@ pub struct ImportOptions {
     #[arg(long)]
     pub keep_ids: bool,
     /// All that the file's writer does to memos, which is then undone. Without it, a memo that looks escaped is refused
-    #[arg(long, value_name = "ESCAPE", value_delimiter = ',', default_value_if("keep_memos", "true", "quotes"))]
+    #[arg(
+        long,
+        value_name = "ESCAPE",
+        value_delimiter = ',',
+        default_value_if("keep_memos", "true", "quotes")
+    )]
     pub memo_escapes: Vec<Escape>,
     /// Take a memo of digits for a memo, even if it could be the rest of a hold's id with a comma in it
     #[arg(long, default_value_if("keep_memos", "true", "true"))]
