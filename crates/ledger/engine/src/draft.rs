@@ -2,15 +2,14 @@
 
 use crate::{
     ApplyError, Conversion, Fault, Stager, State, Worked, all_signed,
+    calls::due::{DueShare, Schedules},
     calls::{Deferred, Traced},
-    due::{DueShare, Schedules},
     execution::{Execution, Fate, LeftOut},
     ledger::Stored,
-    records,
-    stager::{Adopted, Census},
-    sweep::{Stage, Sweep},
-    unit::Units,
-    weight,
+    migration::stager::{Adopted, Census},
+    migration::sweep::{Stage, Sweep},
+    migration::unit::Units,
+    records, weight,
 };
 use std::{iter, sync::Arc};
 use stepwise_state::{Seal, Store};

@@ -3,19 +3,19 @@
 
 use crate::{
     Applied, Fault, MessageError, Rejection, State, System, WriteLimit,
+    calls::due::{DueShare, Schedules},
+    calls::former_owners::Watch,
+    calls::numbering::Numbering,
     calls::{BATCH, Batch, Calls, Deferred, Logic, Preparer, held},
-    caution::{caution, check_outdated},
-    due::{DueShare, Schedules},
-    former_owners::Watch,
     governance::Governance,
-    handovers::Handovers,
+    governance::caution::{caution, check_outdated},
+    governance::write_list::WriteList,
     ledger::{Replaced, Stored},
     migration::Count,
-    numbering::Numbering,
+    migration::handovers::Handovers,
+    migration::sweep::Stage,
     records::{self, Changes},
-    sweep::Stage,
     weight,
-    write_list::WriteList,
 };
 use rayon::prelude::*;
 use std::{collections::BTreeSet, iter};
@@ -371,11 +371,12 @@ impl<'a> Execution<'a> {
             migration.enter(&mut written.tree, written.entering.into())?;
             migration.settle(height);
         }
-        let by_identity = crate::long_lived::record(&mut changes, parent, &body.transactions, &receipts)?;
+        let by_identity =
+            crate::calls::long_lived::record(&mut changes, parent, &body.transactions, &receipts)?;
         if system.rules().lists_past_code && system.code_hash != parent.system().code_hash {
             changes.past_code(&parent.system().code_hash);
         }
-        crate::links::record(&mut changes, system.rules(), parent.header());
+        crate::queries::links::record(&mut changes, system.rules(), parent.header());
         system.ballots.expire(height);
         system.pass_deadline(height);
         changes.system(&written.tree, &system)?;

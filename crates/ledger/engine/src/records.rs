@@ -1,8 +1,8 @@
 //! The keys of the system range, and typed access to them.
 
 use crate::{
-    Fault, Keyring, Owner, Parked, Protocols, SigningKeys, System, fold::Bookmark, handovers::Handover,
-    item::account_key,
+    Fault, Keyring, Owner, Parked, Protocols, SigningKeys, System, item::account_key,
+    migration::fold::Bookmark, migration::handovers::Handover,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;

@@ -2,12 +2,12 @@
 
 use crate::{
     ApplyError, Conversion, Fault, State, System,
+    calls::due::Schedules,
     calls::{BATCH, Calls, Logic, Preparer},
-    due::Schedules,
     governance::Governance,
+    governance::write_list::WriteList,
     ledger::Stored,
     records::{self, Changes},
-    write_list::WriteList,
 };
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::Tree;

@@ -4,15 +4,15 @@ use crate::{
     Ballots, Conversion, Draft, Fault, Holds, Inverse, MessageError, Migration, Ownership, Parked,
     QueryError, Rejection, Runtimes, System,
     calls::halted,
+    calls::long_lived::LongLives,
+    calls::recent::Recent,
     error::clipped,
-    fold::{KnownGiants, Obstacle},
     governance::Governance,
     ledger::{Halted, Ledger, Stored},
-    long_lived::LongLives,
-    privacy::Guard,
-    recent::Recent,
+    migration::fold::{KnownGiants, Obstacle},
+    migration::way_back::inverse_of,
+    queries::privacy::Guard,
     records::{self, Changes},
-    way_back::inverse_of,
 };
 use bytes::Bytes;
 use std::sync::Arc;
@@ -402,7 +402,8 @@ impl State {
         if let Err(refusal) = checked {
             return Ok(Err(refusal));
         }
-        let harmless = crate::caution::caution(&self.system, |number| self.decision(number), message)?;
+        let harmless =
+            crate::governance::caution::caution(&self.system, |number| self.decision(number), message)?;
         let harmless = harmless.and(self.check_keyed_member(message)?);
         Ok(harmless.and(self.check_hold(message)?).and_then(|()| self.check_admission(message)))
     }

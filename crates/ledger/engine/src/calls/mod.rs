@@ -1,22 +1,29 @@
 //! Runs a block's calls, and weighs them. The result is that of running them one by one, in order.
 
+pub(crate) mod admission;
 mod ahead;
+pub(crate) mod due;
+pub(crate) mod former_owners;
 mod journal;
 mod logic;
+pub(crate) mod long_lived;
+pub(crate) mod numbering;
 mod prepare;
+pub(crate) mod recent;
+pub(crate) mod signatures;
 
 pub(crate) use logic::Logic;
 pub(crate) use prepare::{BATCH, Batch, Preparer};
 
 use crate::{
     Fault, Holds, State,
+    calls::former_owners::Watch,
     error::clipped,
-    fold::Obstacle,
-    former_owners::Watch,
+    governance::write_list::WriteList,
     ledger::{Halted, Ledger, Stored, Version, Write, Written},
+    migration::fold::Obstacle,
     registers::Effects,
     weight,
-    write_list::WriteList,
 };
 use ahead::{Ahead, LastUses, Right};
 use journal::Journal;

@@ -3,8 +3,8 @@
 use super::for_each_call;
 use crate::{
     Fault,
+    calls::numbering::Numbering,
     ledger::{Headers, Id, Stored},
-    numbering::Numbering,
 };
 use smallvec::SmallVec;
 use stepwise_types::Transaction;

@@ -12,9 +12,9 @@ pub(crate) use written::{Replaced, Written};
 
 use crate::{
     Fault,
-    fold::{Obstacle, Restructured},
+    calls::numbering::Numbering,
     item::{self, ENTRY_PREFIX_BYTES, Generation, Item},
-    numbering::Numbering,
+    migration::fold::{Obstacle, Restructured},
     registers::{Books, CellList},
     weight,
 };

@@ -3,9 +3,9 @@
 use super::{Account, Entries, Id, Slot, leading};
 use crate::{
     Conversion, Converter, Fault,
-    fold::{Obstacle, OldEntry},
     item::Item,
-    stager::Census,
+    migration::fold::{Obstacle, OldEntry},
+    migration::stager::Census,
     weight,
 };
 use bytes::Bytes;

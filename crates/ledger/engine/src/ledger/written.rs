@@ -3,9 +3,9 @@
 use super::{Account, Body, Entries, Ledger, Slot, Stored, leading};
 use crate::{
     Fault,
-    fold::Restructured,
-    former_owners::Rewritten,
+    calls::former_owners::Rewritten,
     item::{self, ENTRY_PREFIX_BYTES},
+    migration::fold::Restructured,
     registers::CellList,
 };
 use rayon::prelude::*;

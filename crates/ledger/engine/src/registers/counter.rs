@@ -41,7 +41,12 @@ impl Counter {
 
     /// On success, adds a stored item's cells to `out`.
     pub fn count(&mut self, item: &crate::item::Item<'_>, out: &mut CellList) -> Result<Metered<()>, Fault> {
-        self.count_by(usize::MAX, (crate::conversion::record(item, item.body), item.account_key), |_| 1, out)
+        self.count_by(
+            usize::MAX,
+            (crate::migration::conversion::record(item, item.body), item.account_key),
+            |_| 1,
+            out,
+        )
     }
 
     /// The same by the first `known` modules. Each cell counts by the `sign` of its register, which is -1, 0 or 1.

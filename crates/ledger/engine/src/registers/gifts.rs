@@ -5,7 +5,7 @@
 //! the account's key, the asset, the bucket, and 0 or 1. It is deleted with that pot.
 
 use super::{Amount, CellList, Plan, decode_amount, read::under, runs::visit_waiting};
-use crate::{Fault, State, item::Item, unit::stored};
+use crate::{Fault, State, item::Item, migration::unit::stored};
 use stepwise_state::{Range, Tree};
 use stepwise_types::{Hash, Layout, reason::Reason};
 use stepwise_vm::{

@@ -2,11 +2,11 @@
 
 use crate::{
     Conversion, Fault, QueryError, State,
-    conversion::record,
-    inverse::Reverter,
     item::{Item, SETTINGS, account_key},
     ledger::{Halted, Ledger},
-    owner_check::OwnerReader,
+    migration::conversion::record,
+    migration::inverse::Reverter,
+    migration::owner_check::OwnerReader,
     records,
 };
 use serde_json::Value;

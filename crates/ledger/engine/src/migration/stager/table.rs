@@ -3,9 +3,9 @@
 use super::{job::Turns, merge::StagedMerge, retry::StagedRetry, stretch::Stretch};
 use crate::{
     Fault, Migration, System,
-    fold::{Bookmark, Turn},
+    migration::fold::{Bookmark, Turn},
+    migration::unit::{Pass, Sums, Units},
     registers::{Filed, Filing},
-    unit::{Pass, Sums, Units},
 };
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::{Extent, Limit, Range, Seal, Tree};

@@ -8,7 +8,7 @@
 //! bytes from which a conversion makes it again. The two directions may share a mistake, so the old code must also export
 //! the same values from a written record.
 
-use crate::{registers::Crossing, rows};
+use crate::{migration::rows, registers::Crossing};
 use stepwise_types::reason::Reason;
 use stepwise_vm::{Failure, Fault, Instance, Metered, Record, Runtime, WriteSet, gas};
 

@@ -4,7 +4,7 @@
 
 use crate::{
     Fault, Unfolded,
-    unit::{Note, Pass, Units, Worker, stored},
+    migration::unit::{Note, Pass, Units, Worker, stored},
 };
 use bytes::Bytes;
 use stepwise_state::{Extent, Limit, Range, Rewriter, Tree, Verdict};

@@ -3,10 +3,10 @@
 use super::{job::StagedTurn, table::Table};
 use crate::{
     Cursor, Fault, Migration, Unfolded,
-    fold::Bookmark,
     item::account_key,
+    migration::fold::Bookmark,
+    migration::unit::{Unit, Units},
     records,
-    unit::{Unit, Units},
 };
 use std::sync::Arc;
 use stepwise_state::{Range, Tree};

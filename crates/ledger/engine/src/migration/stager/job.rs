@@ -4,9 +4,9 @@
 
 use crate::{
     Fault,
-    fold::{Bookmark, Chain, End, MOST_BATCHES, Steps, Turn},
     item::Item,
-    unit::{Units, stored},
+    migration::fold::{Bookmark, Chain, End, MOST_BATCHES, Steps, Turn},
+    migration::unit::{Units, stored},
 };
 use std::{collections::VecDeque, sync::Arc};
 use stepwise_state::{Excerpt, Limit, Range, Seal, Spans, Tree};

@@ -11,11 +11,11 @@ use super::{
 };
 use crate::{
     Fault, Migration, State,
-    fold::Bookmark,
     item::{Item, account_key},
+    migration::fold::Bookmark,
+    migration::unit::{Unit, Units, stored},
     records,
     registers::Filing,
-    unit::{Unit, Units, stored},
     weight,
 };
 use std::{collections::BTreeMap, sync::Arc};

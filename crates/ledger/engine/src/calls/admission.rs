@@ -2,9 +2,9 @@
 
 use crate::{
     Fault, Rejection, State,
+    calls::signatures::{all_signed, all_submitted_signed},
     calls::{CALLS_PER_THREAD, for_each_call},
     error::clipped,
-    signatures::{all_signed, all_submitted_signed},
 };
 use rayon::prelude::*;
 use std::ops::Deref;

@@ -11,8 +11,8 @@ use super::{
 };
 use crate::{
     Converter, Fault,
-    conversion::record,
     item::{ENTRY_PREFIX_BYTES, Item},
+    migration::conversion::record,
     weight,
 };
 use std::{mem::take, ops::Range as Span};

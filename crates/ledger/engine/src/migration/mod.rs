@@ -1,5 +1,19 @@
 //! A migration's replicated state: its cursor, counters and brakes.
 
+pub(crate) mod backlog;
+pub(crate) mod conversion;
+pub(crate) mod fold;
+pub(crate) mod handovers;
+pub(crate) mod inverse;
+pub(crate) mod owner_check;
+pub(crate) mod room;
+pub(crate) mod rows;
+pub(crate) mod stager;
+pub(crate) mod sweep;
+pub(crate) mod trial;
+pub(crate) mod unit;
+pub(crate) mod way_back;
+
 use crate::{Fault, Jobs, Ownership, registers::Filing};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_state::Range;

@@ -1,6 +1,6 @@
 //! The free disk that a migration needs. No block's result depends on it.
 
-use crate::{Fault, State, fold::Accounts, handovers::Handovers, item::Item};
+use crate::{Fault, State, item::Item, migration::fold::Accounts, migration::handovers::Handovers};
 use stepwise_state::{Range, TOLERATED_PERCENT};
 
 /// The blocks that are under way hold both forms of what they convert: up to this much, or this part of a small ledger.

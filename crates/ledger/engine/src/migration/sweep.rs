@@ -2,14 +2,14 @@
 
 use crate::{
     Conversion, Fault, Job, Migration, Parked, Pause, State, System, Unfolded,
-    fold::End,
-    handovers::Handovers,
     item::{Item, account_key},
     migration::Count,
+    migration::fold::End,
+    migration::handovers::Handovers,
+    migration::stager::{Adopted, Table},
+    migration::unit::{Left, Sums, Unit, Units, stored},
     records::{self, Changes},
     registers::{Entering, Filed},
-    stager::{Adopted, Table},
-    unit::{Left, Sums, Unit, Units, stored},
     weight,
 };
 use std::sync::Arc;

@@ -1,10 +1,19 @@
 //! What governance messages do. This is native code, so no runtime can close the path to its repair.
 
+pub(crate) mod ballots;
+pub(crate) mod caution;
+pub(crate) mod correction;
+pub(crate) mod holds;
+pub(crate) mod keyring;
+pub(crate) mod schedule;
+pub(crate) mod timing;
+pub(crate) mod write_list;
+
 use crate::{
     Conversion, Ending, Fault, Job,
     MessageError::{self, Early, Invalid, Stale},
     OpenMotion, Pause, Pending, Reports, Scheduled, System,
-    caution::check_cancellation,
+    governance::caution::check_cancellation,
     ledger::Stored,
     records::{self, Changes},
 };

@@ -3,13 +3,13 @@
 use crate::{
     Conversion, Fault, Parked, Pending, State, Unfolded,
     error::clipped,
-    fold::Accounts,
     governance::fits,
     item::Item,
-    owner_check::OwnerReader,
+    migration::fold::Accounts,
+    migration::owner_check::OwnerReader,
+    migration::sweep::describe,
     records::{self, Changes},
     registers::{Defined, Recount},
-    sweep::describe,
 };
 use std::sync::Arc;
 use stepwise_state::{Range, Tree};
@@ -244,5 +244,5 @@ pub fn misreading(
             "the code keeps layout {layout} but misreads its records, so it needs a higher layout and a conversion"
         )));
     }
-    Ok(recount.objection(crate::conversion::record(item, body))?)
+    Ok(recount.objection(crate::migration::conversion::record(item, body))?)
 }

@@ -3,9 +3,9 @@
 use crate::{
     Fault, State, System,
     calls::for_each_call,
-    handovers::Handover,
     item::account_key,
-    owner_check::{Owner, owner_in_row},
+    migration::handovers::Handover,
+    migration::owner_check::{Owner, owner_in_row},
     records::{self, Changes},
 };
 use stepwise_types::{Height, PublicKey};
@@ -128,7 +128,8 @@ mod tests {
     #[test]
     fn from_protocol_6_a_payment_is_examined_however_little_it_changes() {
         let reader =
-            Runtime::compile(include_bytes!("../../../../runtimes/released/0.7.0/marrow-v2.wasm")).unwrap();
+            Runtime::compile(include_bytes!("../../../../../runtimes/released/0.7.0/marrow-v2.wasm"))
+                .unwrap();
         let examines =
             |is_exact| Watch { reader: reader.clone(), place: None, is_exact }.may_move(&[0], &[1], true);
         assert_eq!([false, true].map(examines), [false, true]);

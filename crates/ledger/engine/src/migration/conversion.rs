@@ -5,7 +5,7 @@
 use crate::{
     Fault, Inverse, Reverted, Reverter, Unit,
     item::Item,
-    owner_check::{Duty, OwnerCheck},
+    migration::owner_check::{Duty, OwnerCheck},
     registers::{CellList, Crossing, Plan},
     weight,
 };
@@ -188,7 +188,7 @@ pub struct Converter {
     pub(crate) made: NewEntries,
     /// The last fold's accumulator and header, kept to save allocations.
     pub(crate) spare: [Vec<u8>; 2],
-    pub(crate) scratch: crate::fold::Scratch,
+    pub(crate) scratch: crate::migration::fold::Scratch,
 }
 
 pub(crate) struct Attempt {

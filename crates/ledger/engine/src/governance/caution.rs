@@ -7,7 +7,7 @@ use crate::{
     Fault,
     MessageError::{self, Early, Invalid, Stale},
     State, System,
-    ballots::MAX_SUBJECTS,
+    governance::ballots::MAX_SUBJECTS,
 };
 use stepwise_state::MAX_VALUE_BYTES;
 use stepwise_types::{

@@ -5,9 +5,9 @@
 
 use crate::{
     Conversion, Converter, Cursor, Fault, State, Unfolded,
-    fold::Accounts,
     item::{Item, account_key},
-    owner_check::{Duty, Owner},
+    migration::fold::Accounts,
+    migration::owner_check::{Duty, Owner},
     records::{self, Changes},
 };
 use rayon::prelude::*;

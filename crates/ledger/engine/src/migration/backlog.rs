@@ -2,8 +2,8 @@
 
 use crate::{
     Cursor, Fault, Migration, State, Unit,
-    fold::Giant,
     item::{Item, account_key},
+    migration::fold::Giant,
     records,
 };
 use std::collections::BTreeSet;

@@ -18,7 +18,7 @@ mod work;
 pub(crate) use census::Census;
 pub(crate) use table::{Adopted, Table};
 
-use crate::{Fault, State, System, unit::Units};
+use crate::{Fault, State, System, migration::unit::Units};
 use arc_swap::{ArcSwap, ArcSwapOption};
 use outlook::Outlook;
 use parking_lot::Mutex;

@@ -5,8 +5,8 @@
 
 use crate::{
     Conversion, Converter, Cursor, Fault, Unfolded,
-    fold::{FoldedRun, InOrder, Placed},
     item::Item,
+    migration::fold::{FoldedRun, InOrder, Placed},
     registers::{CellList, Cells, Entering},
     weight,
 };

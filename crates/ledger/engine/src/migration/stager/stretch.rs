@@ -2,8 +2,8 @@
 
 use crate::{
     Fault, Unfolded,
+    migration::unit::{Left, Note, Pass, Sums, Unit, Units},
     registers::{CellList, Entering, Tagged},
-    unit::{Left, Note, Pass, Sums, Unit, Units},
 };
 use std::{collections::BTreeMap, ops::Range as Span, sync::Arc};
 use stepwise_state::{Difference, Excerpt, Extent, Limit, Range, Seal, Spans, Tree};

@@ -1,7 +1,7 @@
 //! The life of a provisional upgrade: what a return would bring back, and the motions that end it.
 //!
 //! A return is an upgrade to the old hash, and its migration is the first one with the layouts swapped. From its first
-//! block the ledger means the inverse of the state before it. [`crate::inverse`] says why that always exists.
+//! block the ledger means the inverse of the state before it. [`crate::migration::inverse`] says why that always exists.
 
 use crate::{Fault, Inverse, State, System};
 use borsh::{BorshDeserialize, BorshSerialize};

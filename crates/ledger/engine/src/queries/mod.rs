@@ -1,0 +1,6 @@
+//! What a state tells those who read it, and how they can check that.
+
+pub(crate) mod links;
+pub(crate) mod owners;
+pub(crate) mod privacy;
+pub(crate) mod proof;
