@@ -9,6 +9,7 @@ import pytest
 import urllib3
 from access import PrivateNet
 from harness import (
+    HANG_SECONDS,
     PROGRAM,
     ROOT,
     RUNTIMES,
@@ -20,7 +21,7 @@ from harness import (
     running,
     stepwise,
 )
-from stepwise_client import Client, Key, Refused, Succeeded, calls
+from stepwise_client import Client, Key, Refused, Succeeded, Unavailable, calls
 
 SECRET = "rivals-secret"
 
@@ -156,6 +157,31 @@ def test_python_pays_and_reads_with_a_certificate(net):
     assert client.account("ours").value.owner == net.bank
     with pytest.raises(Refused, match="forbidden"):
         client.account(SECRET)
+
+
+def test_a_members_status_agrees_with_a_whole_one_once_the_chain_has_had_a_change(net):
+    net.run("upgrade", "roster", "--height=+100000", f"--add-operator={net.rival}", "--key=net/operators")
+    mixed = [net.apis[0], net.urls[1]]
+    assert net.run_as("bank", "status", "--node=" + ",".join(mixed))["roster_change"]["ending"] is None
+    assert Client(mixed, net.chain, tls=net.tls("bank"), timeout=HANG_SECONDS).status().body["roster_change"]
+    assert net.rival not in net.ask("bank", "/v1/status").data.decode()
+    net.run("upgrade", "cancel", "--change=roster", "--key=net/operators")
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="a member's page is never equal to a whole one")
+def test_known_issue_a_members_search_agrees_with_a_whole_one(net):
+    home, (port,) = net.folder / "twofold", own_ports(1)
+    api = follower(net, home)
+    net.add_listener(home, port)
+    with running([PROGRAM, "node", "--home", home, "--statements"], net.folder / "twofold.log"):
+        sent = net.send("bank", json.loads(calls.transfer("ours", "ours", 0)))
+        eventually(
+            "the index", lambda: sent["id"] in (fetch(f"http://{api}/v1/payments?id={sent['id']}") or "")
+        )
+        client = Client(
+            [f"http://{api}", f"https://localhost:{port}"], net.chain, tls=net.tls("bank"), timeout=2
+        )
+        assert client.statements.payments("rent", sent["height"], sent["height"]) == []
 
 
 def test_a_member_gets_only_its_own_postings_statements_and_payments(net):

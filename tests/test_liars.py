@@ -2,12 +2,14 @@
 
 import json
 from contextlib import ExitStack
+from dataclasses import replace
 
 import pytest
 import urllib3
 from harness import HANG_SECONDS, PROGRAM, attempt, eventually, fetch, follower, running, stepwise
 from mock_chain import CHAIN_ID, LOST, SILENT, MockNode, problem
-from stepwise_client import Client, Key, Succeeded, calls
+from mock_client import KEY, connect, payment
+from stepwise_client import Client, Key, Succeeded, Unavailable, Unknown, calls
 from test_client_liars import MONEY, busy, forge
 
 ANN = json.dumps({"account": {"account": "ann"}})
@@ -58,6 +60,32 @@ def test_one_liar_in_any_position_changes_no_read(nodes, liar):
         forge(nodes[liar], lie)
         assert stepwise(*command, named([nodes[liar]])) != right, "one URL is believed"
         assert stepwise(*command, named(nodes)) == right, command
+
+
+@pytest.mark.parametrize("lie", [{"stage": "locked-in"}, {"mode": "provisional"}, {"skip_trial": True}])
+def test_one_of_two_cannot_fake_the_terms_or_stage_of_an_upgrade(nodes, lie):
+    terms = {"code_hash": "66" * 32, "height": 300, "layout": 2, "ceiling": {}, "skip_trial": False}
+    counts = {"sequence": 0, "lock_height": 298, "ready": 3, "needed": 3, "validators": []}
+    upgrade = counts | {"stage": "ready", "terms": terms}
+    for node in nodes:
+        forge(node, {"upgrade": upgrade})
+    forge(nodes[0], {"upgrade": upgrade | (lie if "stage" in lie else {"terms": terms | lie})})
+    assert stepwise("status", named(nodes[1:]))["upgrade"]["stage"] == "ready"
+    assert attempt("status", named(nodes[:2]), "--timeout=500ms").returncode == 4
+    with pytest.raises(Unavailable):
+        connect(nodes[:2], timeout=0.3).status()
+
+
+def test_a_search_finds_the_copy_with_no_start_that_ran_before_a_later_start(nodes, tmp_path):
+    first = payment(expires=150)
+    again = KEY.resign(replace(first, starts=120))
+    (file := tmp_path / "again.json").write_text(again.to_json())
+    nodes[0].ran[first.id], nodes[0].forgetful = 60, True
+    assert stepwise("tx", "send", "--signed", file, named(nodes[:1]))["height"] == 60
+    assert connect(nodes[:1]).settle(again) == Succeeded(60)
+    nodes[0].first_block = 100
+    assert attempt("tx", "send", "--signed", file, named(nodes[:1])).returncode == 4
+    assert isinstance(connect(nodes[:1]).settle(again), Unknown)
 
 
 def test_one_of_two_cannot_fake_a_read(nodes):

@@ -10,16 +10,16 @@ T = TypeVar("T")
 ORIGINAL_CURRENCY = "MRW"
 
 
-# What `/v1/status` says of the chain at its height. The rest is the answering node's own view.
+# What `/v1/status` says of the chain at its height, to any reader. The rest is the answering node's own view.
 STATUS_FACTS = {
-    "": "chain_id time_ms state_root ledger_root code_hash layout block_time_ms budget_ms protocol void held_calls",
+    "": "chain_id time_ms state_root ledger_root code_hash layout block_time_ms budget_ms protocol void held_calls overdue",
     "migration": "phase total swept on_access deleted parked remaining is_return enactment_height finish_height",
-    "upgrade": "sequence lock_height",
-    "upgrade.terms": "code_hash height layout",
-    "provisional": "enactment_height old_code_hash closes_at_height",
-    "protocol_change": "to height ending",
-    "block_time_change": "to height ending",
-    "roster_change": "height ending",
+    "upgrade": "sequence stage lock_height",
+    "upgrade.terms": "code_hash height layout ceiling skip_trial mode replaces",
+    "provisional": "enactment_height old_code_hash old_layout closes_at_height",
+    "protocol_change": "to height lock_height ending",
+    "block_time_change": "to height lock_height ending",
+    "roster_change": "height lock_height ending",
 }
 
 

@@ -5,6 +5,7 @@ import math
 import re
 import time
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
 
 import urllib3
 
@@ -295,8 +296,9 @@ class Client:
         return outcome
 
     def _search(self, transaction: Transaction, deadline: float) -> Outcome:
-        """Looks in every block that could have run it. A block that is gone leaves the others to tell."""
-        wanted = transaction.id
+        """Looks in every block that could have run it, or its copy with no start. One that is gone leaves the others to tell."""
+        copy = transaction if transaction.names_start else replace(transaction, starts=None)
+        wanted = {transaction.id, copy.id}
         gone = None
 
         def find(block: Json) -> list[Outcome | None]:
@@ -305,11 +307,11 @@ class Client:
             if (member := block.get("member")) and member != public_key(transaction.signer):
                 detail = f"the certificate is of {member}, and shows no transaction of {transaction.signer}"
                 raise Refused(PROBLEM + "forbidden", detail)
-            return [self._outcome(result) for result in block["results"] if result["id"] == wanted]
+            return [self._outcome(result) for result in block["results"] if result["id"] in wanted]
 
         # A block that few nodes have may wait for one that is down, so those come last.
         doubtful = []
-        for height in transaction.life:
+        for height in max(transaction.life, copy.life, key=len):
             request = Request(f"/v1/blocks/{height}/results")
             said = []
             for answer in self._nodes.each(

@@ -46,6 +46,11 @@ class Transaction:
         return range(max(first, 1), self.expires + 1)
 
     @property
+    def names_start(self) -> bool:
+        """Whether its nonce names its start. The supplied clients sign no other copy of such a payment."""
+        return bytes.fromhex(self.nonce).startswith(_naming(self.chain_id, self.signer, self.starts))
+
+    @property
     def is_signed(self) -> bool:
         """Whether the signature holds."""
         signer = Ed25519PublicKey.from_public_bytes(bytes.fromhex(self.key or self.signer))
@@ -133,8 +138,7 @@ class Key:
         """
         if starts is not None and not 0 <= expires - starts <= MAX_LIFE_BLOCKS:
             raise ValueError(f"the expiry must be from 0 to {MAX_LIFE_BLOCKS} blocks after the start")
-        chain, start = bytes.fromhex(chain_id), b"" if starts is None else starts.to_bytes(8, "big")
-        binding = NONCE_MARK + hashlib.sha256(chain + bytes.fromhex(self.member) + start).digest()[:4]
+        chain, binding = bytes.fromhex(chain_id), _naming(chain_id, self.member, starts)
         if nonce is None:
             nonce = (os.urandom(16) + nonce_tag)[-16:]
             if starts is not None:
@@ -167,6 +171,11 @@ class Key:
         signature = self._private.sign(b"stepwise-keys-v1" + bytes.fromhex("".join(parts))).hex()
         change = {"to": {"member": self.member, "keys": listed}, "sequence": sequence, "branch": branch}
         return json.dumps(change | {"key": self.public, "signature": signature})
+
+
+def _naming(chain_id: str, member: str, starts: int | None) -> bytes:
+    start = b"" if starts is None else starts.to_bytes(8, "big")
+    return NONCE_MARK + hashlib.sha256(bytes.fromhex(chain_id + member) + start).digest()[:4]
 
 
 def public_key(text: str) -> str:

@@ -123,11 +123,14 @@ impl Nodes {
         self.gather(ask, judge, Duration::ZERO).await
     }
 
-    /// Looks in every block that could have run it. One that is pruned leaves the others to tell.
+    /// Looks in every block that could have run it, or its copy with no start. One that is pruned leaves the others to tell.
     async fn search(&self, chain_id: Hash, sent: &Transaction) -> Result<TransactionStatus, Error> {
         let id = sent.id(&chain_id);
         let mut verdict = Ok(TransactionStatus::not_run(id, Fate::Expired));
-        for height in sent.life() {
+        let copy =
+            Transaction { starts: sent.starts.filter(|_| sent.names_start(&chain_id)), ..sent.clone() };
+        let ids = [id, copy.id(&chain_id)];
+        for height in *sent.life().start().min(copy.life().start())..=sent.expires {
             let read = async |client: Client| match client.on_chain(chain_id).results(height, POLL).await? {
                 block if block.stale => Err(not_yet("its blocks may have been given up".to_owned())),
                 BlockResults { member: Some(member), .. } if member != sent.signer => {
@@ -141,7 +144,7 @@ impl Nodes {
             };
             match self.retry(read).await {
                 Ok(block) => {
-                    if let Some(status) = block.results.into_iter().find(|status| status.id == id) {
+                    if let Some(status) = block.results.into_iter().find(|status| ids.contains(&status.id)) {
                         return Ok(comparable(id, status));
                     }
                 }

@@ -3,8 +3,9 @@
 //! Notices, findings, motions and the reasons for a halt can all quote an account. So each field that stays is named
 //! here, and a new one is left out or fails to compile.
 
-use stepwise_types::api::{
-    Cause, Migration, NodeStatus, PendingUpgrade, Problem, ProtocolStatus, Scheduled, Status,
+use stepwise_types::{
+    RosterChange,
+    api::{Cause, Migration, NodeStatus, PendingUpgrade, Problem, ProtocolStatus, Scheduled, Status},
 };
 
 /// Of the errors on the node's side, these speak only of the request.
@@ -57,11 +58,8 @@ pub fn public_status(status: Status) -> Status {
         rules: ProtocolStatus {
             protocol: rules.protocol,
             newest_protocol: rules.newest_protocol,
-            block_time_change: rules.block_time_change.map(|it| Scheduled {
-                not_ready: Vec::new(),
-                reason: None,
-                ..it
-            }),
+            protocol_change: rules.protocol_change.map(public_change),
+            block_time_change: rules.block_time_change.map(public_change),
             ..ProtocolStatus::default()
         },
         node: NodeStatus {
@@ -84,9 +82,17 @@ pub fn public_status(status: Status) -> Status {
         payments: None,
         lapsed_upgrade: None,
         motions: Vec::new(),
-        roster_change: None,
+        roster_change: status.roster_change.map(|change| Scheduled {
+            to: RosterChange { height: change.height, ..RosterChange::default() },
+            ..public_change(change)
+        }),
         correction: None,
     }
+}
+
+/// Clients compare a change's dates and ending, also between a member's answer and an operator's.
+fn public_change<T>(change: Scheduled<T>) -> Scheduled<T> {
+    Scheduled { not_ready: Vec::new(), reason: None, ..change }
 }
 
 fn public_upgrade(upgrade: PendingUpgrade) -> PendingUpgrade {
