@@ -20,7 +20,7 @@ mod roots;
 mod schedules;
 mod votes;
 
-pub use pace::pace_whatever_the_ceiling;
+pub use pace::{pace_over_each_migration, pace_whatever_the_ceiling};
 
 use crate::Record;
 use std::fmt;

@@ -3,7 +3,7 @@
 use crate::{Final, Record, scenario::Character};
 use anyhow::{Result, ensure};
 use std::time::Duration;
-use stepwise_types::governance::Ceiling;
+use stepwise_types::{Header, governance::Ceiling};
 
 /// A block's steps take the slowest machine at least this part of a slot to stage.
 const SLOT_PARTS: u32 = 4;
@@ -20,16 +20,27 @@ const WINDOW_BLOCKS: usize = 8;
 /// With this many blocks waiting to become final, a leader leaves its own empty.
 const EMPTY_AT_LAG: u64 = 8;
 
+/// The blocks whose steps must reach the least pace together.
+enum Span {
+    Window,
+    Migration,
+}
+
 pub fn check(record: &Record) -> Result<()> {
-    pace(SLOWING_UNDER_CEILING, record)
+    pace(Span::Window, SLOWING_UNDER_CEILING, record)
+}
+
+/// The checker `pace`, if the steps of a migration's blocks are added up from its start to its end.
+pub fn pace_over_each_migration(record: &Record) -> Result<()> {
+    pace(Span::Migration, SLOWING_UNDER_CEILING, record)
 }
 
 /// The checker `pace`, if a ceiling excuses no further slowing.
 pub fn pace_whatever_the_ceiling(record: &Record) -> Result<()> {
-    pace(SLOWING, record)
+    pace(Span::Window, SLOWING, record)
 }
 
-fn pace(slowing_under_ceiling: u32, record: &Record) -> Result<()> {
+fn pace(span: Span, slowing_under_ceiling: u32, record: &Record) -> Result<()> {
     let scenario = &record.scenario;
     let may_be_slowed = scenario.cast.contains(&Character::Liar);
     // What a block's steps take with one more, and the least that this should be.
@@ -56,17 +67,33 @@ fn pace(slowing_under_ceiling: u32, record: &Record) -> Result<()> {
             || times.is_none_or(|(.., failed)| failed > 0);
         ensure!(header.sweep_steps > 0 || has_cause, "block {} took no step, for no cause", header.height);
     }
-    for window in paced.windows(WINDOW_BLOCKS) {
-        let Some(times) = window.iter().map(|it| it.1).collect::<Option<Vec<_>>>() else { continue };
-        let (first, steps) = (window[0].0.height, Vec::from_iter(window.iter().map(|it| it.0.sweep_steps)));
-        let time: Duration = times.iter().map(|it| it.0).sum();
-        let least: Duration = times.iter().map(|it| it.1).sum();
-        ensure!(
-            time > least,
-            "blocks from {first} took {steps:?} steps: {time:?} of staging, under {least:?}"
-        );
-        let idle = steps.iter().zip(&times).filter(|(steps, (.., failed))| **steps == 0 && *failed == 0);
-        ensure!(2 * idle.count() <= WINDOW_BLOCKS, "most blocks from {first} took no step: {steps:?}");
+    for run in paced.split(|it| it.1.is_none()).filter(|run| run.len() >= WINDOW_BLOCKS) {
+        let steps = |blocks: &[(&Header, _)]| Vec::from_iter(blocks.iter().map(|it| it.0.sweep_steps));
+        let length = match span {
+            Span::Window => WINDOW_BLOCKS,
+            Span::Migration => run.len(),
+        };
+        for blocks in run.windows(length) {
+            let (first, times) = (blocks[0].0.height, blocks.iter().filter_map(|it| it.1));
+            let time: Duration = times.clone().map(|it| it.0).sum();
+            let least: Duration = times.map(|it| it.1).sum();
+            ensure!(
+                time > least,
+                "blocks from {first} took {:?} steps: {time:?} of staging, under {least:?}",
+                steps(blocks)
+            );
+        }
+        for blocks in run.windows(WINDOW_BLOCKS) {
+            let idle = blocks
+                .iter()
+                .filter(|it| it.0.sweep_steps == 0 && it.1.is_some_and(|(.., failed)| failed == 0));
+            let first = blocks[0].0.height;
+            ensure!(
+                2 * idle.count() <= WINDOW_BLOCKS,
+                "most blocks from {first} took no step: {:?}",
+                steps(blocks)
+            );
+        }
     }
     Ok(())
 }
