@@ -184,7 +184,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [fourth-outside-tests.md](decisions/fourth-outside-tests.md) | What outside tests of commit f3edb2fa covered |
 | [seeds-that-might-be-unsafe.md](decisions/seeds-that-might-be-unsafe.md) | Six seeds that might have been failures of safety |
 | [trial-of-upgrades-and-owners.md](decisions/trial-of-upgrades-and-owners.md) | A test of the trial and of the check on owners |
-| [trial-of-reads-and-copies.md](decisions/trial-of-reads-and-copies.md) | A trial of reads and of a payment's copies |
+| [trial-of-the-raise-and-reads.md](decisions/trial-of-the-raise-and-reads.md) | A trial of the raise, payments' identity and agreed reads |
 | [trial-of-clocks-and-forks.md](decisions/trial-of-clocks-and-forks.md) | A trial of clocks, words and followers |
 | [trial-of-archives-and-corrections.md](decisions/trial-of-archives-and-corrections.md) | A trial of the one archive, of corrections beside payments, and of foundings |
 | [trial-of-the-promises-under-protocol-6.md](decisions/trial-of-the-promises-under-protocol-6.md) | A trial of the promises under protocol 6 |
