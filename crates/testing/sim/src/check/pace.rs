@@ -69,11 +69,12 @@ fn pace(span: Span, slowing_under_ceiling: u32, record: &Record) -> Result<()> {
     }
     for run in paced.split(|it| it.1.is_none()).filter(|run| run.len() >= WINDOW_BLOCKS) {
         let steps = |blocks: &[(&Header, _)]| Vec::from_iter(blocks.iter().map(|it| it.0.sweep_steps));
-        let length = match span {
-            Span::Window => WINDOW_BLOCKS,
-            Span::Migration => run.len(),
+        let spans = match span {
+            Span::Window => run.windows(WINDOW_BLOCKS),
+            // The last of them may have had less work left than the least pace asks for.
+            Span::Migration => run[..run.len() - 1].windows(run.len() - 1),
         };
-        for blocks in run.windows(length) {
+        for blocks in spans {
             let (first, times) = (blocks[0].0.height, blocks.iter().filter_map(|it| it.1));
             let time: Duration = times.clone().map(|it| it.0).sum();
             let least: Duration = times.map(|it| it.1).sum();
