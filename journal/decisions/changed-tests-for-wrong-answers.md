@@ -82,3 +82,24 @@ Paths are shortened. *Unlisted* marks what the authors' lists left out.
 | `tests/test_authoring.py` | The old project is 0.8.0's | **Weaker**, see 3 |
 | `types/protocol.rs` (*unlisted*), `node/protocols.rs`, `golden.rs` files, `vm/check.rs`, `test_every_reason.py` | More pins. Protocol 5's fingerprint stays pinned | Stricter |
 | Many | New fields and arguments, with neutral values | No change |
+
+## Later changes
+
+Another model, which wrote none of them, read the changes after 62ac7411 in a few minutes, and ran nothing. It did not read the new tests of the tools and clients.
+
+**Four tests are weaker or narrower. Decision 5, that the least pace holds over a migration and not in each block, covers two, apart from one block that is left out.** No seed or load changed.
+
+| File | Change | Verdict |
+|---|---|---|
+| `seeded/features.rs` | After it failed by 0.6%, it adds up the pace over a migration, and not over each eight blocks | **Weaker.** Decision 5 covers it. The system was not fixed, and K151 stays open. The clauses on idle blocks still apply |
+| `check/pace.rs` | After that sum failed too, it leaves out the last block of each stretch that it judges | **Weaker, and decision 5 does not say so.** The ground is sound at a migration's end, where little work is left. But a lag of eight blocks also ends a stretch, and that block is excused too. So the sum is per stretch, not per migration. Capping the demand at the work left would be stricter. Other runs are judged as before |
+| `seeded/unexcused.rs` | The expected failure on single blocks stopped failing when events shifted. A test of each eight blocks replaces it | **Weaker.** Decision 5 covers it. Nothing was fixed, and in calm runs the new test adds next to nothing to `pace` |
+| `devnet/roster.rs` | The follower starts before the chain stops | **Weaker, outside decision 5.** The assertions are the same, but a new follower can no longer begin in a stall. That is a cost of K34's fix. A new test in `branches.rs` shows that it waits and says why |
+| `feed/owner_tests.rs` | The test of an untried upgrade of protocol 4 gets the note of an earlier release | **Narrower, outside decision 5.** Without it the node refuses, which has a row in the README. It prevents a wrong answer |
+| same | Three expected failures and one test added | Stricter |
+| `sim/races.rs`, `traced.rs` | Two expected failures pass. A lagging follower is tried too, and is an expected failure below protocol 6 | Stricter |
+| `sim/branches.rs` | Below protocol 6 an empty follower must take no block on one node's word. One that has blocks must go on | Reversed with a ground: the old demand was the bug |
+| `sim/faults/liars.rs`, `cluster/console.rs` | False guesses. Clocks are accepted only before a recovery's first block, and a skew stays | Stricter |
+| `test_every_block.py`, `lab/network/replacement.rs` | One more motion. A newcomer is admitted to its witness | No check lost |
+
+Of the five points under "Weaker without good ground", **1, 4 and 5 are mended.** For 1 that means three expected failures and their rows in the README: the faults of old blocks remain, and only the case that was worse than 0.8.0 is fixed. **2 and 3 stand.**
