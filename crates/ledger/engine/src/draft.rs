@@ -28,6 +28,8 @@ pub struct Draft {
     stages: Vec<Stage>,
     stager: Option<Stager>,
     is_tracing: bool,
+    /// The most honest weight of a proposal's calls.
+    honest_room: u64,
 }
 
 /// The result of a block.
@@ -41,6 +43,10 @@ pub struct Applied {
     pub sweep_weight: u64,
     /// The part of the scheduled calls.
     pub due_weight: u64,
+    /// What its calls did.
+    pub usage: weight::Usage,
+    /// Their honest weight, under every protocol.
+    pub calls_weight: u64,
     /// The [common calls](crate::size::in_calls) that its transactions count as. For pacing only.
     pub common_calls: u64,
     /// About how many bytes its calls add to the roots and the commit. For pacing only.
@@ -121,6 +127,7 @@ impl Draft {
             }],
             stager: None,
             is_tracing: false,
+            honest_room: u64::MAX,
         })
     }
 
@@ -132,6 +139,11 @@ impl Draft {
     /// Has a block's result list what each call writes.
     pub fn tracing(self) -> Self {
         Self { is_tracing: true, ..self }
+    }
+
+    /// Has a proposal keep to [`State::limits`] even if its protocol allows more. Other leaders' blocks need not.
+    pub fn within_limits(self) -> Self {
+        Self { honest_room: self.parent.limits().calls, ..self }
     }
 
     /// The state that it builds on.
@@ -296,7 +308,8 @@ impl Draft {
         let wanted = weight::of_typical_transaction(self.parent.rules()).saturating_mul(batch.len() as u64);
         let steps = self.leaving_room(steps, wanted).min(self.intact_steps());
         let census = self.census();
-        let mut execution = self.execution(steps, time_ms, census.as_deref())?.limited(write_limit);
+        let mut execution =
+            self.execution(steps, time_ms, census.as_deref())?.limited(write_limit).within(self.honest_room);
         let mut set_aside = Vec::new();
         self.stages[steps as usize].system.ration_demands(&mut governance);
         body.governance = due.map_or(Ok(Vec::new()), |share| execution.due(share))?;

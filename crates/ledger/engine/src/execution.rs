@@ -178,6 +178,12 @@ impl<'a> Execution<'a> {
         Self { write_limit, ..self }
     }
 
+    /// Has a leader's block take calls of this honest weight at most.
+    pub fn within(mut self, honest_weight: u64) -> Self {
+        self.calls.honest_room = honest_weight;
+        self
+    }
+
     fn written_bytes(&self) -> u64 {
         self.transaction_bytes as u64 + self.outcome_bytes + self.calls.written_bytes()
     }
@@ -342,6 +348,7 @@ impl<'a> Execution<'a> {
         let written_bytes = self.written_bytes();
         let Self { parent, governance, mut system, mut changes, mut calls, receipts, .. } = self;
         let (height, calls_weight, trace) = (governance.height, calls.weight, calls.trace.take());
+        let (usage, honest_weight) = (calls.usage, calls.honest_weight);
         let receipts = Receipts { list: receipts, postings: calls.journal.take() };
         if let Some(watch) = &calls.watch {
             watch.record(&mut changes, parent, &system, &calls.ledger.rewritten())?;
@@ -401,6 +408,8 @@ impl<'a> Execution<'a> {
             receipts,
             sweep_weight: self.sweep_weight,
             due_weight: self.due_weight,
+            usage,
+            calls_weight: honest_weight,
             common_calls: crate::size::in_calls(&body.transactions),
             written_bytes,
             trace: trace.unwrap_or_default(),

@@ -9,6 +9,7 @@ pub mod api;
 mod block;
 mod block_time;
 mod bytes;
+pub mod capacity;
 pub mod correction;
 pub mod due;
 mod epoch;

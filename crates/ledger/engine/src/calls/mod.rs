@@ -23,7 +23,7 @@ use crate::{
     ledger::{Halted, Ledger, Stored, Version, Write, Written},
     migration::fold::Obstacle,
     registers::Effects,
-    weight,
+    weight::{self, Usage},
 };
 use ahead::{Ahead, LastUses, Right};
 use journal::Journal;
@@ -50,6 +50,12 @@ pub(crate) struct Calls<'a> {
     pub weight: u64,
     /// The most that they may weigh.
     pub room: u64,
+    /// What they have done.
+    pub usage: Usage,
+    /// Their honest weight, which is the same under every protocol.
+    pub honest_weight: u64,
+    /// The most of that which a leader takes.
+    pub honest_room: u64,
     /// The large accounts for which calls were left out.
     pub awaited: BTreeSet<String>,
     /// The calls that have succeeded, for a tool that asks.
@@ -115,6 +121,9 @@ impl<'a> Calls<'a> {
             last_uses: LastUses::default(),
             weight: 0,
             room,
+            usage: Usage::default(),
+            honest_weight: 0,
+            honest_room: u64::MAX,
             awaited: BTreeSet::new(),
             trace: None,
             write_list: None,
@@ -270,12 +279,19 @@ impl<'a> Calls<'a> {
             let name = |write: &Write<'_>| WriteList::name(self.ledger.id_at(write.spot), write.sub_key);
             writes.iter().map(name).filter(|name| !list.has_added(name)).collect()
         });
-        let weight = rules.transaction_weight
-            + weight::RANDOM_WRITE * listed.len() as u64
-            + weight::CALL_BYTE * call.call.len() as u64
-            + weight::of_gas(call.gas + gas)
-            + if call.is_long_lived && rules.weighs_outcomes { weight::OUTCOME } else { 0 }
-            + self.ledger.weight(writes);
+        let usage = Usage {
+            calls: 1,
+            call_bytes: call.call.len() as u64,
+            gas: call.gas + gas,
+            outcomes: call.is_long_lived.into(),
+            listed: listed.len() as u64,
+            ..self.ledger.usage(writes)
+        };
+        let (weight, honest_weight) = (usage.first_weight(rules), usage.at(&weight::PRICES));
+        if honest_weight > self.honest_room - self.honest_weight {
+            self.ledger.discard();
+            return Ok(Err(Deferred::TooHeavy(honest_weight)));
+        }
         if weight > self.room - self.weight || !self.journal.fits(call.signer, call.call, postings) {
             self.ledger.discard();
             return Ok(Err(Deferred::TooHeavy(weight)));
@@ -307,6 +323,8 @@ impl<'a> Calls<'a> {
             list.add(listed);
         }
         self.weight += weight;
+        self.honest_weight += honest_weight;
+        self.usage += usage;
         Ok(Ok(outcome))
     }
 }

@@ -16,7 +16,7 @@ use crate::{
     item::{self, ENTRY_PREFIX_BYTES, Generation, Item},
     migration::fold::{Obstacle, Restructured},
     registers::{Books, CellList},
-    weight,
+    weight::{self, Usage},
 };
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -61,8 +61,8 @@ pub(crate) struct Ledger<'a> {
     version: Version,
     /// The slots that the current call was the first to touch.
     first_touched: Vec<u32>,
-    /// The current call's weight.
-    weight: u64,
+    /// What the current call has done.
+    usage: Usage,
     /// About how many bytes the writes so far add to the roots and the commit.
     pub written_bytes: u64,
     halted: Option<Halted>,
@@ -98,6 +98,9 @@ struct Slot {
     body: Option<Body>,
     version: Version,
     load_weight: u64,
+    /// The part of that which its conversion weighs.
+    converted: u64,
+    is_entry: bool,
     /// Why no call can use it.
     obstacle: Option<Obstacle>,
     /// Whether the stored item has the old layout.
@@ -134,7 +137,7 @@ impl<'a> Ledger<'a> {
             slots: Vec::new(),
             version: 0,
             first_touched: Vec::new(),
-            weight: 0,
+            usage: Usage::default(),
             written_bytes: 0,
             halted: None,
             books: Books::default(),
@@ -230,7 +233,7 @@ impl<'a> Ledger<'a> {
         let slot = &mut self.slots[index as usize];
         if !slot.is_charged {
             slot.is_charged = true;
-            self.weight += slot.load_weight;
+            slot.count_load(&mut self.usage, self.stored.folds());
             self.first_touched.push(index);
         }
     }
@@ -241,13 +244,15 @@ impl<'a> Ledger<'a> {
         writes.iter().map(locate).collect()
     }
 
-    /// The current call's weight, if it makes these writes.
-    pub fn weight(&self, writes: &[Write<'_>]) -> u64 {
-        let of_write = |Write { spot, body, .. }: &Write<'_>| {
-            weight::of_bytes(body.map_or(0, <[u8]>::len))
-                + if self.slot(spot.slot).is_written() { 0 } else { weight::RANDOM_WRITE }
-        };
-        self.weight + writes.iter().map(of_write).sum::<u64>()
+    /// What the current call has done to the ledger, if it makes these writes.
+    pub fn usage(&self, writes: &[Write<'_>]) -> Usage {
+        let mut usage = self.usage;
+        for Write { spot, body, .. } in writes {
+            usage.written_bytes += body.map_or(0, <[u8]>::len) as u64;
+            *if spot.is_entry { &mut usage.entry_writes } else { &mut usage.header_writes } +=
+                u64::from(!self.slot(spot.slot).is_written());
+        }
+        usage
     }
 
     /// Why the current call was aborted.
@@ -288,7 +293,7 @@ impl<'a> Ledger<'a> {
             }
         }
         self.first_touched.clear();
-        self.weight = 0;
+        self.usage = Usage::default();
     }
 
     /// Ends the current call, which stays out of the block and leaves no trace.
@@ -296,7 +301,7 @@ impl<'a> Ledger<'a> {
         for index in self.first_touched.drain(..) {
             self.slots[index as usize].is_charged = false;
         }
-        self.weight = 0;
+        self.usage = Usage::default();
     }
 
     /// The first write to an item changes its page. In a fold, that to an old account stores all of its entries too.
@@ -383,7 +388,7 @@ impl<'a> Ledger<'a> {
             let account = &mut self.accounts[*index as usize];
             let loaded = &mut account.entries.get_or_insert_default().loaded;
             loaded.insert(key[ENTRY_PREFIX_BYTES..].to_vec(), self.slots.len() as u32);
-            self.slots.push(Slot { obstacle: account.obstacle.or(slot.obstacle), ..slot });
+            self.slots.push(Slot { obstacle: account.obstacle.or(slot.obstacle), is_entry: true, ..slot });
         }
         Ok(())
     }
@@ -408,7 +413,7 @@ impl<'a> Ledger<'a> {
         let mut after = after.to_vec();
         // Each turn passes one entry that this block deleted.
         while let Some(sub_key) = self.sub_key_after(account, &after).map_err(Halted::Fault)? {
-            self.weight += weight::RANDOM_READ;
+            self.usage.entry_reads += 1;
             let Spot { slot, .. } = self.touch_entry(account, &sub_key).map_err(Halted::Fault)?;
             unless_blocked(self.slot(slot).obstacle, id)?;
             match self.body(slot) {
@@ -474,6 +479,17 @@ impl Slot {
 
     fn absent() -> Self {
         Self { load_weight: weight::RANDOM_READ, ..Self::default() }
+    }
+
+    fn count_load(&self, usage: &mut Usage, folds: bool) {
+        // An entry that a fold has made in memory weighs nothing.
+        let Some(bytes) = (self.load_weight - self.converted).checked_sub(weight::RANDOM_READ) else {
+            return;
+        };
+        *if self.is_entry { &mut usage.entry_reads } else { &mut usage.header_reads } += 1;
+        *if folds { &mut usage.folds } else { &mut usage.conversions } += u64::from(self.is_old);
+        usage.read_bytes += bytes;
+        usage.converted += self.converted;
     }
 
     fn is_written(&self) -> bool {

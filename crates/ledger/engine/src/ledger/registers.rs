@@ -19,7 +19,7 @@ impl Ledger<'_> {
         }
         let (weight, answer) =
             self.books.answer(self.stored.tree, register, request).map_err(Halted::Fault)?;
-        self.weight += weight;
+        self.usage.registers += weight;
         Ok(answer)
     }
 
@@ -42,7 +42,7 @@ impl Ledger<'_> {
     #[inline]
     pub fn judge(&mut self, effects: &Effects) -> Result<Option<Failure>, Fault> {
         let (weight, failure) = self.books.judge(self.stored.tree, effects)?;
-        self.weight += weight;
+        self.usage.registers += weight;
         Ok(failure)
     }
 

@@ -195,7 +195,12 @@ impl Stored<'_> {
                 account.generation = account.generation.wrapping_add(1);
                 return Ok((
                     account,
-                    Slot { is_old: true, load_weight: read_weight(value) + weight, ..slot },
+                    Slot {
+                        is_old: true,
+                        load_weight: read_weight(value) + weight,
+                        converted: weight,
+                        ..slot
+                    },
                 ));
             }
         }
@@ -220,13 +225,14 @@ impl Stored<'_> {
         let mut new = Vec::with_capacity(2 * value.len());
         let converter = self.converter(converter)?;
         let converted = converter.convert(&item, &mut new)?;
-        let load_weight = load_weight + converted.weight.min(self.step_weight);
+        let weight = converted.weight.min(self.step_weight);
+        let load_weight = load_weight + weight;
         let slot = match converted.failure {
             Some(_) => Slot { obstacle: Some(Obstacle::Parked), load_weight, ..Slot::default() },
             None => Slot::of(Item::parse(range, key, &new)?.body, load_weight)
                 .entering(converter.entering().clone()),
         };
-        Ok(Slot { is_old: true, ..slot })
+        Ok(Slot { is_old: true, converted: weight, ..slot })
     }
 
     /// A thread's converter, which it makes when it first meets an old item.

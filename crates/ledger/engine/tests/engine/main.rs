@@ -3,6 +3,7 @@
 mod block_times;
 mod blocks;
 mod brakes;
+mod capacity;
 mod changeover;
 mod containment;
 mod due;

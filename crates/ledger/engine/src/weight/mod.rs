@@ -3,6 +3,14 @@
 //! A unit is about a nanosecond of one current server core. Weight bounds what a leader may ask of
 //! the others; it is the leader's own deadline that keeps an honest block inside the budget.
 
+mod limits;
+mod prices;
+mod usage;
+
+pub use limits::Limits;
+pub use prices::PRICES;
+pub use usage::{Usage, least_of};
+
 use crate::{Fault, State};
 use stepwise_state::Range;
 use stepwise_types::{Rules, governance::Ceiling};

@@ -1,0 +1,52 @@
+//! What a block may hold. It follows from replicated state alone, so it is the same whoever leads or is away.
+
+use crate::{State, System, Unit};
+use stepwise_types::capacity::{STANDARD_TRANSFER, capacity_of};
+
+/// Steps that cannot be staged may weigh one part in so many of the block weight.
+const UNSTAGED_PARTS: u64 = 8;
+
+/// The fixed limits of one block. Calls and the sweep each have their own, so neither can starve the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// The honest weight of its calls, scheduled ones too.
+    pub calls: u64,
+    /// The weight of the staged steps that fit beside those.
+    pub sweep: u64,
+    /// The same for steps of a kind that cannot be staged. It holds one at least.
+    pub unstaged: u64,
+}
+
+impl Limits {
+    /// The standard transfers that the block holds.
+    pub fn transfers(&self) -> u64 {
+        self.calls / STANDARD_TRANSFER
+    }
+}
+
+impl State {
+    /// The limits of the next block. Before protocol 6 only an honest leader keeps to them.
+    pub fn limits(&self) -> Limits {
+        // A block that cannot start, or whose modules are lost, fails by itself.
+        let next = self.next_system();
+        let system = next.as_ref().unwrap_or(self.system());
+        let conversion = system.open_migration().and_then(|migration| self.conversion_of(migration).ok());
+        system.limits(conversion.map_or(Unit::Item, |it| it.unit()), self.params().step_weight)
+    }
+
+    /// The standard transfers a second that blocks like the next one hold.
+    pub fn capacity(&self) -> u64 {
+        capacity_of(self.limits().calls, self.params().block_time_ms)
+    }
+}
+
+impl System {
+    fn limits(&self, unit: Unit, step_weight: u64) -> Limits {
+        Limits {
+            calls: self.block_weight,
+            // Protocol 1 has no allowance, but calls within their limit leave more than this of the block weight.
+            sweep: self.allowance(unit).max(self.block_weight / 4),
+            unstaged: (self.block_weight / UNSTAGED_PARTS).max(step_weight),
+        }
+    }
+}
