@@ -4,7 +4,7 @@ use super::Usage;
 
 /// The honest table.
 pub const PRICES: Usage = Usage {
-    calls: 2_400_000,
+    calls: 3_500_000,
     call_bytes: 2_000,
     gas: 15,
     header_reads: 1_800_000,
