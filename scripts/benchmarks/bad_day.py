@@ -36,7 +36,7 @@ from typing import Any
 
 from migration import BUILT, ROOT, figures
 from network import Process, get, wait
-from uneven import PERIOD_MS, withhold
+from uneven import PERIOD_MS, wander, withhold
 
 CRASH_SECONDS = 30
 PAYDAY_SECONDS = 120
@@ -118,6 +118,8 @@ def waits(report: Any, payday_seconds: int) -> Iterator[str]:
             f"payday: the fullest block held {max(it['transactions'] for it in blocks)} calls; slowest payment "
             f"{max(it['finality_ms']['max'] for it in blocks if it['finality_ms']) / 1000:.1f} s"
         )
+    phases = {it: report["finality_ms"][f"{it}_p99"] or math.nan for it in ("before", "during", "after")}
+    yield "finality p99: " + ", ".join(f"{ms / 1000:.1f} s {phase}" for phase, ms in phases.items())
     writes, reads = report["writes"], report["reads"]
     yield (
         f"of {writes['submitted']} calls, {writes['lost']} expired, {writes['never_accepted']} stayed out and "
@@ -131,7 +133,6 @@ class Day:
     def __init__(self, options: argparse.Namespace, cleanup: contextlib.ExitStack) -> None:
         self.options, self.cleanup = options, cleanup
         self.folder: Path = options.dir.resolve()
-        self.sender: Path = options.binary
 
     @property
     def urls(self) -> list[str]:
@@ -157,7 +158,7 @@ class Day:
             sys.exit(f"{process.args!r} ended with {process.returncode}: {output.decode()}")
         return json.loads(output)
 
-    def validator(self, number: int, *, is_slow: bool) -> None:
+    def validator(self, number: int, *, is_slow: bool, wanders: bool) -> None:
         (home,) = self.folder.glob(f"hosts/*/node{number}")
         log = self.cleanup.enter_context((home / "node.log").open("a"))
         command = [self.options.binary.resolve(), "node", "--home", home, "--stop-with-stdin"]
@@ -171,6 +172,8 @@ class Day:
             if is_slow:
                 threading.Thread(target=withhold, args=(node, PERIOD_MS // 2, ended), daemon=True).start()
                 threading.Thread(target=end_with_bad_day, args=(self.urls[0], ended), daemon=True).start()
+            if wanders:
+                threading.Thread(target=wander, args=(node, ended), daemon=True).start()
             if not changes:
                 node.wait()
                 return
@@ -209,21 +212,23 @@ class Day:
     def load(self, seed: int, seconds: int, *more: object) -> Process:
         line = f"--json load --keys genesis --snapshot genesis --rate {self.options.rate} --seed {seed}"
         line += f" --duration {seconds}s --record load-{seed}.jsonl --node {','.join(self.urls)}"
-        return self.spawn(self.sender.resolve(), *line.split(), *more, stdout=subprocess.PIPE)
+        return self.spawn(self.options.binary.resolve(), *line.split(), *more, stdout=subprocess.PIPE)
 
     def move(self, motion: str, *more: object) -> None:
         """Has the operators pass a motion for the earliest height that leaves them three blocks beside its trial."""
         founding_ms = wait(f"{self.urls[0]}/v1/genesis")["params"]["block_time_ms"]
         blocks = (NOTICE_BLOCKS + 3) * founding_ms // wait(f"{self.urls[0]}/v1/status")["block_time_ms"]
         if motion == "propose":
-            blocks = max(blocks, wait(f"{self.urls[0]}/v1/upgrade")["trial_notice_blocks"] + 3)
+            blocks = max(blocks, wait(f"{self.urls[0]}/v1/upgrade").get("trial_notice_blocks", 0) + 3)
         self.call(f"upgrade {motion} --yes --key operators --height +{blocks} --node", self.urls[0], *more)
 
     def upgrade(self, code: Path, *more: object) -> None:
         """Returns when the migration has finished, or has had its time."""
         self.move("propose", "--code", code, *more)
+        uploaded = time.monotonic()
         self.call("upgrade upload --code", code, "--node", self.urls[0])
         self.follow()
+        print(f"{code.stem}: from the upload to its end: {time.monotonic() - uploaded:.0f} s")
 
     def follow(self) -> None:
         """Notes each block's status until nothing is pending or migrating, or the time is up."""
@@ -271,17 +276,23 @@ class Day:
         chain = wait(f"{self.urls[0]}/v1/status")["chain_id"]
         return self.call(f"verify --snapshot genesis --chain-id {chain} --node", self.urls[0])
 
+    def begin(self, load: Process) -> None:
+        """Waits for the first loaded block."""
+        for status in filter(None, answers(f"{self.urls[0]}/v1/status")):
+            if (
+                load.poll() is not None
+                or wait(f"{self.urls[0]}/v1/blocks/{status['height']}")["transactions"]
+            ):
+                return
+
     def client(self) -> bool:
         (self.folder / "faults.jsonl").touch()
-        if self.options.sender:
-            self.sender = self.options.sender
-            self.await_votes()
-        else:
-            self.found()
+        self.found()
         for fate in ("away", "crash"):
             threading.Thread(target=self.list_faults, args=(fate,), daemon=True).start()
         payday = self.options.payday
         load = self.load(1, 86_400, "--faults", "faults.jsonl", "--payday", f"{payday}s")
+        self.begin(load)
         for name in self.options.to:
             if not (has_finished := self.change(name)):
                 break
@@ -302,25 +313,23 @@ class Day:
         print(*problems or ["verify passed"], sep="\n")
         return not report["problems"] and not problems
 
+    def spawn_machine(self, number: int, options: list[str], *wrapper: str) -> None:
+        """Runs a validator's part here. It must end its node itself, which may be stopped just then."""
+        common = ["--dir", self.folder, "--binary", self.options.binary.resolve()]
+        machine = self.spawn(*wrapper, sys.executable, __file__, *common, "validator", number, *options)
+        self.cleanup.callback(machine.wait)
+        self.cleanup.callback(machine.terminate)
+
     def local(self) -> bool:
         validators = self.options.validators
         self.prepare([f"127.0.0.1 {validators}"], "2s")
         self.call("deploy up --dir hosts/127.0.0.1 --genesis genesis --no-start")
         for number in range(validators):
-            common = ["--dir", self.folder, "--binary", self.options.binary.resolve()]
-            slow = ["--slow"] * (number == validators - 1)
-            self.spawn(sys.executable, __file__, *common, "validator", number, *slow)
+            self.spawn_machine(number, ["--slow"] * (number == validators - 1))
         return self.client()
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
-    parser.add_argument(
-        "--dir", type=Path, default=Path(), help="holds hosts/, and a client's genesis/ and operators/"
-    )
-    parser.add_argument("--binary", type=Path, default=BUILT, help="the program (this build)")
+def traffic_options() -> argparse.ArgumentParser:
     traffic = argparse.ArgumentParser(add_help=False)
     traffic.add_argument("--to", nargs="+", default=["v2", "v3"], help="the changes, in order (v2 v3)")
     traffic.add_argument("--runtimes", type=Path, default=ROOT / "runtimes/dist", help="the modules' folder")
@@ -335,16 +344,26 @@ def main() -> int:
         help="double the traffic as the region returns from the first migration (for %(const)s)",
     )
     traffic.add_argument(
-        "--sender", type=Path, help="this build's program, which sends the load when --binary is 0.6.0's"
-    )
-    traffic.add_argument(
         "--cut", type=float, default=600, help="seconds to give a change, or a backlog (%(default)s)"
     )
+    return traffic
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument(
+        "--dir", type=Path, default=Path(), help="holds hosts/, and a client's genesis/ and operators/"
+    )
+    parser.add_argument("--binary", type=Path, default=BUILT, help="the program (this build)")
+    traffic = traffic_options()
     roles = parser.add_subparsers(dest="role", required=True)
     roles.add_parser("client", parents=[traffic])
     validator, local = roles.add_parser("validator"), roles.add_parser("local", parents=[traffic])
     validator.add_argument("number", type=int)
     validator.add_argument("--slow", action="store_true", help="stop it for half of the time")
+    validator.add_argument("--wander", action="store_true", help="stop it for a half to three quarters")
     local.add_argument("--validators", type=int, default=7, help="validators (%(default)s)")
     prepare = roles.add_parser("prepare")
     prepare.add_argument("hosts", nargs="+", help="the machines' names, region by region")
@@ -361,7 +380,8 @@ def main() -> int:
             day.prepare(options.hosts, "6s", "--api", "0.0.0.0:7700", seed=options.seed)
             return 0
         if options.role == "validator":
-            day.validator(options.number, is_slow=options.slow)
+            signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+            day.validator(options.number, is_slow=options.slow, wanders=options.wander)
             return 1
         return 0 if (day.local() if options.role == "local" else day.client()) else 3
 

@@ -1,6 +1,7 @@
 """Migrates a ledger on four validators, of which one is stopped for part of the time, as on a busy host."""
 
 import os
+import random
 import shutil
 import signal
 import threading
@@ -48,6 +49,15 @@ def withhold(process: Process, stopped_ms: int, ended: threading.Event) -> None:
         process.send_signal(signal.SIGSTOP)
         time.sleep(stopped_ms / 1000)
         process.send_signal(signal.SIGCONT)
+
+
+def wander(process: Process, ended: threading.Event) -> None:
+    """Draws a process's speed anew every few seconds, between a quarter and a half."""
+    draw = random.Random(0)
+    while not ended.is_set():
+        spell = threading.Event()
+        threading.Timer(draw.uniform(3, 30), spell.set).start()
+        withhold(process, draw.randint(PERIOD_MS // 2, PERIOD_MS * 3 // 4), spell)
 
 
 def processor_seconds(pid: int) -> int:
