@@ -99,15 +99,14 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
             ) => Condition::Syncing,
             Some(Unavailable::Halted(_)) => Condition::Halted,
         },
-        reason: health.unavailable.as_ref().map(|reason| {
-            match (reason, time_guess.and(clock_trouble.clone())) {
-                (Unavailable::Stale | Unavailable::Syncing, Some(lost_time)) => lost_time,
-                (Unavailable::Syncing, None) => {
-                    app.node.follower_wait().unwrap_or_else(|| reason.to_string())
-                }
-                _ => reason.to_string(),
+        reason: match (&health.unavailable, time_guess.and(clock_trouble.clone())) {
+            (None, _) => app.node.abstention().map(|wait| wait.to_string()),
+            (Some(Unavailable::Stale | Unavailable::Syncing), Some(lost_time)) => Some(lost_time),
+            (Some(reason @ Unavailable::Syncing), None) => {
+                app.node.follower_wait().or_else(|| Some(reason.to_string()))
             }
-        }),
+            (Some(reason), _) => Some(reason.to_string()),
+        },
         has_met_fork: match &health.unavailable {
             Some(Unavailable::Halted(halt)) => Some(halt.is_fork()),
             _ => None,

@@ -192,7 +192,7 @@ pub struct NodeStatus {
     pub block_time_ms: Option<u64>,
     /// Whether it answers clients.
     pub condition: Condition,
-    /// Why it does not.
+    /// Why it does not. If it does, why it cannot vote for want of its witness.
     pub reason: Option<String>,
     /// If it has halted, whether that was over a second sealed history. Release 0.7.0 leaves it out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
