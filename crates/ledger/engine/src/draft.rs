@@ -47,6 +47,8 @@ pub struct Applied {
     pub usage: weight::Usage,
     /// Their honest weight, under every protocol.
     pub calls_weight: u64,
+    /// Each transaction's part of that, in order. Pools charge members by it.
+    pub weights: Vec<u64>,
     /// The [common calls](crate::size::in_calls) that its transactions count as. For pacing only.
     pub common_calls: u64,
     /// About how many bytes its calls add to the roots and the commit. For pacing only.

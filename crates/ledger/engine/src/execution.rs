@@ -77,6 +77,8 @@ pub(crate) struct Execution<'a> {
     /// The identities of the long-lived transactions among them.
     identities: BTreeSet<Hash>,
     receipts: Vec<Receipt>,
+    /// The honest weight of each.
+    weights: Vec<u64>,
 }
 
 /// A batch of transactions, as far as the parent block decides about them.
@@ -164,6 +166,7 @@ impl<'a> Execution<'a> {
             ids: Numbering::default(),
             identities: BTreeSet::new(),
             receipts: Vec::new(),
+            weights: Vec::new(),
         })
     }
 
@@ -319,8 +322,10 @@ impl<'a> Execution<'a> {
                     self.calls.skip(&mut calls)?;
                     Err(LeftOut::NoRoom)
                 } else {
+                    let before = self.calls.honest_weight;
                     let ran = self.calls.run(&mut calls)?;
                     ran.map_err(LeftOut::Deferred).map(|outcome| {
+                        self.weights.push(self.calls.honest_weight - before);
                         self.transaction_bytes = bytes;
                         self.identities.extend(identity);
                         self.outcome_bytes += transaction.starts.map_or(0, |_| Range::System.page_bytes());
@@ -410,6 +415,7 @@ impl<'a> Execution<'a> {
             due_weight: self.due_weight,
             usage,
             calls_weight: honest_weight,
+            weights: self.weights,
             common_calls: crate::size::in_calls(&body.transactions),
             written_bytes,
             trace: trace.unwrap_or_default(),
