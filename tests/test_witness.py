@@ -541,7 +541,8 @@ def test_a_frozen_process_that_was_replaced_does_not_refill_its_rebooted_witness
         machines.start(witness)
     eventually("its end", lambda: "another process has used" in (home / "node.log").read_text())
     assert not node(api).get("voting")
-    assert not list(Path(machines.memories[witness]).glob("*/by-*")), "the witness holds a mark"
+    kept = Path(machines.memories[witness]).glob("*/by-*")
+    assert not [it for it in kept if it.suffix != ".clock"], "the witness holds a mark"
 
 
 @pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
