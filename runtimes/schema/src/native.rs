@@ -20,7 +20,12 @@ pub fn check_upgrade<Old: Described, New: Described>(
 ) {
     let review = || -> Outcome<Review> {
         let stated = Expectations::read(Path::new(Expectations::FILE))?;
-        let earlier = Expectations::read(stated.inherits().ok_or("upgrade.toml needs `inherits`")?)?;
+        let Some(earlier) = stated.inherits().map(Expectations::read).transpose()? else {
+            // A ledger's first version follows no other.
+            (Old::NAME == New::NAME).then_some(()).ok_or("upgrade.toml needs `inherits`")?;
+            let first = Subject { description: &describe::<New>(stated)?, module: &Native(convert) };
+            return Ok(Review::of(None, first));
+        };
         let old = Native::<Old, Old>(|ledger| Ok(ledger.switch()));
         let old = Subject { description: &describe::<Old>(earlier)?, module: &old };
         Ok(Review::of(

@@ -7,7 +7,7 @@ mod section;
 mod wasm;
 mod way_back;
 
-pub use section::{describe, embed};
+pub use section::{append_section, describe, embed, sections};
 pub use stepwise_schema::{
     Description, Entries, Expectations, InParts, Item, Items, Problem, Review, Schema, Shape, UNCHECKED,
     Upgrade, Value, accepts, accepts_in_call, changed_outcome, is_same_error, is_trap,

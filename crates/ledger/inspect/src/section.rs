@@ -15,10 +15,7 @@ const INDEX: &str = include_str!("../../../../runtimes/released/schemas/index.tx
 
 /// The description that a module carries, or that is known for its hash.
 pub fn describe(code: &[u8]) -> Result<Option<Description>, String> {
-    let mut sections = Parser::new(0).parse_all(code).filter_map(|payload| match payload {
-        Ok(Payload::CustomSection(section)) if section.name() == SCHEMA_SECTION => Some(section.data()),
-        _ => None,
-    });
+    let mut sections = sections(code, SCHEMA_SECTION);
     let Some(section) = sections.next().or_else(|| released(code)) else { return Ok(None) };
     if sections.next().is_some() {
         return Err("the module has two schemas".to_owned());
@@ -32,8 +29,20 @@ pub fn describe(code: &[u8]) -> Result<Option<Description>, String> {
 
 /// Appends a description to a module.
 pub fn embed(code: &mut Vec<u8>, description: &Description) {
-    let data = serde_json::to_vec(description).expect("a description is JSON").into();
-    CustomSection { name: SCHEMA_SECTION.into(), data }.append_to(code);
+    append_section(code, SCHEMA_SECTION, &serde_json::to_vec(description).expect("a description is JSON"));
+}
+
+/// The contents of a module's custom sections with this name.
+pub fn sections<'a>(code: &'a [u8], name: &str) -> impl Iterator<Item = &'a [u8]> {
+    Parser::new(0).parse_all(code).filter_map(move |payload| match payload {
+        Ok(Payload::CustomSection(section)) if section.name() == name => Some(section.data()),
+        _ => None,
+    })
+}
+
+/// Appends a custom section to a module.
+pub fn append_section(code: &mut Vec<u8>, name: &str, data: &[u8]) {
+    CustomSection { name: name.into(), data: data.into() }.append_to(code);
 }
 
 fn released(code: &[u8]) -> Option<&'static [u8]> {

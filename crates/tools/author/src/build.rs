@@ -11,6 +11,7 @@ use std::{
     process::{Command, Stdio},
 };
 use stepwise_inspect::{Description, Expectations, Schema};
+use stepwise_offline::traffic::Typical;
 use stepwise_vm::Runtime;
 
 const TARGET: &str = "wasm32-unknown-unknown";
@@ -100,6 +101,13 @@ impl Build {
             let description =
                 Description::new(schema, expectations).map_err(|why| anyhow!("{}: {why}", file.display()))?;
             stepwise_inspect::embed(&mut code, &description);
+            let file = package.manifest_path.with_file_name(Typical::FILE);
+            if file.exists() {
+                let text = fs::read_to_string(&file).with_context(|| format!("cannot read {file}"))?;
+                Typical::parse(&text, &description.schema)
+                    .map_err(|why| anyhow!("{file}: {why}"))?
+                    .embed(&mut code);
+            }
         }
         Ok(code)
     }

@@ -1,6 +1,6 @@
-//! A new project: a copy of the running version's layout and rules, ready to be changed.
+//! A new project: a small ledger of one's own, or a copy of a version of Marrow, ready to be changed.
 //!
-//! The SDK and Marrow's crates are copied into it, so it builds the same for as long as it is kept.
+//! The SDK and any of Marrow's crates that it needs are copied into it, so it builds the same for as long as it is kept.
 
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
@@ -10,10 +10,15 @@ use std::{
     path::{Path, PathBuf},
 };
 use stepwise_inspect::Expectations;
+use stepwise_offline::traffic::Typical;
+use toml_edit::DocumentMut;
 
 static TEMPLATE: Dir = include_dir!("$CARGO_MANIFEST_DIR/template");
 const WORKSPACE: &str = include_str!("../../../../runtimes/Cargo.toml");
 const LOCK: &str = include_str!("../../../../runtimes/Cargo.lock");
+
+/// The first so many of [`CRATES`].
+const SDK_CRATES: usize = 4;
 
 /// Each needs only those before it.
 static CRATES: [(&str, Dir); 11] = [
@@ -38,18 +43,19 @@ pub struct Project {
     /// The runtime's name [default: the folder's]
     #[arg(long)]
     pub name: Option<String>,
-    /// The runtime that the chain runs now. A new chain runs marrow-v1
+    /// The version of Marrow that the chain runs now, or none for a ledger of your own
     #[arg(long, value_name = "RUNTIME", default_value = "marrow-v1")]
     pub from: Running,
-    /// How stored data changes
-    #[arg(long, value_name = "WHAT", default_value = "records")]
-    pub convert: Conversion,
+    /// How stored data changes [default: records]
+    #[arg(long, value_name = "WHAT")]
+    pub convert: Option<Conversion>,
 }
 
-/// A version of Marrow to start from.
+/// What to start from.
 #[derive(Clone, Copy, ValueEnum)]
 #[allow(missing_docs, reason = "each is the runtime of its name")]
 pub enum Running {
+    None,
     MarrowV1,
     MarrowV2,
     #[value(name = "marrow-v2.1")]
@@ -75,6 +81,11 @@ impl Project {
     /// Writes the project, and gives its name.
     pub fn create(&self) -> anyhow::Result<String> {
         let name = self.checked_name()?;
+        let is_first = matches!(self.from, Running::None);
+        ensure!(
+            !is_first || self.convert.is_none_or(|it| it == Conversion::Nothing),
+            "a ledger's first version has nothing to convert; leave out --convert"
+        );
         let failed = || format!("cannot write to {}", self.dir.display());
         fs::create_dir_all(&self.dir).with_context(failed)?;
         let mut present = fs::read_dir(&self.dir).with_context(failed)?;
@@ -99,6 +110,7 @@ impl Project {
 
     fn files(&self, name: &str) -> Vec<(String, String)> {
         let (last_crate, rules, old_layout) = match self.from {
+            Running::None => return blank_files(name),
             Running::MarrowV1 => (5, "MarrowV1", 1),
             Running::MarrowV2 => (6, "MarrowV2", 2),
             Running::MarrowV2_1 => (7, "MarrowV2_1", 2),
@@ -106,7 +118,8 @@ impl Project {
             Running::MarrowV4 => (9, "MarrowV4", 4),
             Running::MarrowV4_1 => (10, "MarrowV4_1", 4),
         };
-        let (from, convert) = (value_name(self.from), value_name(self.convert));
+        let conversion = self.convert.unwrap_or(Conversion::Records);
+        let (from, convert) = (value_name(self.from), value_name(conversion));
         let has_limit = matches!(self.from, Running::MarrowV4_1);
         let words = [
             ("{paid}", if has_limit { "|payer| respect_limit(ledger, payer)" } else { "drop" }.to_owned()),
@@ -129,9 +142,6 @@ impl Project {
         let mut files = vec![
             ("Cargo.toml".to_owned(), fill("Cargo.toml.in") + &workspace()),
             ("Cargo.lock".to_owned(), LOCK.to_owned()),
-            (".gitignore".to_owned(), "/target/\n".to_owned()),
-            ("rustfmt.toml".to_owned(), include_str!("../../../../rustfmt.toml").to_owned()),
-            ("GUIDE.md".to_owned(), include_str!("../../../../docs/upgrade/authoring.md").to_owned()),
             (
                 "across-accounts.md".to_owned(),
                 include_str!("../../../../docs/upgrade/across-accounts.md").to_owned(),
@@ -141,23 +151,20 @@ impl Project {
             ("src/layout.rs".to_owned(), self.layout(old_layout)),
             ("tests/upgrade.rs".to_owned(), fill("tests.rs.in")),
         ];
-        if self.convert != Conversion::Nothing {
+        if conversion != Conversion::Nothing {
             files.push(("src/convert.rs".to_owned(), fill("convert.rs.in")));
         }
-        if self.convert == Conversion::Records {
+        if conversion == Conversion::Records {
             files.push(("src/revert.rs".to_owned(), fill("revert.rs.in")));
         }
-        for (folder, source) in &CRATES[..=last_crate] {
-            copy(source, &format!("vendor/{folder}"), &mut files);
-        }
-        files
+        with_common_files(files, last_crate + 1)
     }
 
     /// The running version's own `layout.rs`, under a new first line, type name and version.
     fn layout(&self, old: u16) -> String {
         let (_, source) = CRATES.iter().find(|(name, _)| *name == format!("marrow-v{old}")).expect("listed");
         let (_, text) = text_of(source, "src/layout.rs").split_once('\n').expect("it has many lines");
-        let new = old + u16::from(self.convert != Conversion::Nothing);
+        let new = old + u16::from(self.convert != Some(Conversion::Nothing));
         format!(
             "//! What is stored, and its rows. Records are Borsh, so the order of fields matters.\n{text}"
         )
@@ -169,6 +176,47 @@ impl Project {
         )
         .replace(&format!("VERSION: u16 = {old};"), &format!("VERSION: u16 = {new};"))
     }
+}
+
+/// A ledger that has nothing of Marrow.
+fn blank_files(name: &str) -> Vec<(String, String)> {
+    let words = [("{name}", name.to_owned()), ("{crate}", name.replace('-', "_"))];
+    let mut lock: DocumentMut = LOCK.parse().expect("it is TOML");
+    let packages = lock["package"].as_array_of_tables_mut().expect("it lists packages");
+    packages.retain(|it| {
+        it.contains_key("source") || it["name"].as_str().is_some_and(|it| it.starts_with("stepwise-"))
+    });
+    let manifest = fill("Cargo.toml.in", &[], &words) + &workspace();
+    let manifest = manifest.split_inclusive('\n').filter(|line| !line.starts_with("marrow-")).collect();
+    let mut files = vec![("Cargo.toml".to_owned(), manifest), ("Cargo.lock".to_owned(), lock.to_string())];
+    for (path, template) in [
+        ("src/lib.rs", "lib.rs"),
+        ("src/layout.rs", "layout.rs"),
+        ("tests/upgrade.rs", "tests.rs"),
+        (Expectations::FILE, "upgrade.toml"),
+        (Typical::FILE, "traffic.toml"),
+    ] {
+        files.push((path.to_owned(), fill(&format!("blank/{template}.in"), &[], &words)));
+    }
+    files.push((
+        "own-ledger.md".to_owned(),
+        include_str!("../../../../docs/upgrade/own-ledger.md").to_owned(),
+    ));
+    with_common_files(files, SDK_CRATES)
+}
+
+/// Adds what every project has, and the first so many of [`CRATES`].
+fn with_common_files(mut files: Vec<(String, String)>, crates: usize) -> Vec<(String, String)> {
+    let common = [
+        (".gitignore", "/target/\n"),
+        ("rustfmt.toml", include_str!("../../../../rustfmt.toml")),
+        ("GUIDE.md", include_str!("../../../../docs/upgrade/authoring.md")),
+    ];
+    files.extend(common.map(|(path, text)| (path.to_owned(), text.to_owned())));
+    for (folder, source) in &CRATES[..crates] {
+        copy(source, &format!("vendor/{folder}"), &mut files);
+    }
+    files
 }
 
 pub(crate) fn check_name(name: &str) -> anyhow::Result<()> {

@@ -3,14 +3,14 @@
 use crate::{arguments::NodeUrls, files::read_code, output::Output};
 use serde_json::json;
 use std::path::PathBuf;
-use stepwise_author::{Build, Next, Project, Report};
+use stepwise_author::{Build, Next, Project, Report, Running};
 use stepwise_chain::Snapshot;
 use stepwise_client::Client;
 use stepwise_engine::Runtimes;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make a project for the next version of a Marrow chain
+    /// Make a project for a ledger of your own, or for the next version of a Marrow chain
     New(Project),
     /// Turn the project of an enacted upgrade into that of the following one
     Next(Next),
@@ -43,7 +43,10 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
     match command {
         Command::New(project) => {
             let (name, dir) = (project.create()?, project.dir.display());
-            let next = "There, `cargo test` and `stepwise runtime build` work already. GUIDE.md says what to change.";
+            let guide = if matches!(project.from, Running::None) { "own-ledger.md" } else { "GUIDE.md" };
+            let next = format!(
+                "There, `cargo test` and `stepwise runtime build` work already. {guide} says what to change."
+            );
             output.print(&json!({"name": name, "dir": project.dir}), format!("made {name} in {dir}\n{next}"))
         }
         Command::Next(next) => {

@@ -33,7 +33,11 @@ pub use genesis::{
     Cents, Founded, Frozen,
     dropped::Dropped,
     generate::{Profile, Recipe, generate},
-    import::{Escape, ImportOptions, import, read_rows},
+    import::{
+        Escape, Expected, ImportOptions, import,
+        own::{Imported, Map, import_for},
+        read_rows,
+    },
     staging::Staging,
     successor::{Successor, SuccessorOptions, from_snapshot},
 };
@@ -50,8 +54,8 @@ pub use rehearse::{
     RehearseOptions, Returned, Speed, Wait, Writes, calibrate, rehearse, unchecked_return,
 };
 pub use verify::{
-    Audit, CorrectionAudit, Enactment, EnactmentKind, Meaning, MigrationAudit, VerifyOptions, verify,
-    verify_archive, verify_to_tip,
+    Audit, CorrectionAudit, Enactment, EnactmentKind, Meaning, MigrationAudit, UNSEALED_BLOCKS,
+    VerifyOptions, expected_change, verify, verify_archive, verify_to_tip,
 };
 
 use report::{Finding, Findings};

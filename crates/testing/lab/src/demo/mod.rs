@@ -36,6 +36,9 @@ pub struct Options {
     /// Transfers a second [default: 3000]
     #[arg(long, value_name = "R", value_parser = clap::value_parser!(u64).range(1..=MAX_RATE))]
     pub rate: Option<u64>,
+    /// Upgrade to this module, which must change the layout [default: marrow-v2]
+    #[arg(long, value_name = "FILE", requires = "genesis")]
+    pub code: Option<PathBuf>,
     /// Seeds the accounts and the traffic
     #[arg(long, value_name = "S", default_value_t = 1)]
     pub seed: u64,

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     blocking,
-    load::{Load, ProgressLine, Setup, Standard, Tip},
+    load::{Load, ProgressLine, Setup, Tip, Traffic},
     network::{Devnet, Lifetime, Plan, Processes},
     record::Recorder,
     report::{Check, Report},
@@ -37,10 +37,12 @@ pub(crate) struct Size {
 pub(crate) struct Stage {
     pub devnet: Devnet,
     pub opening: State,
-    pub traffic: Standard,
+    pub traffic: Traffic,
     pub notes: Vec<String>,
     keys: Vec<SecretKey>,
-    currency: SecondCurrency,
+    code: Vec<u8>,
+    /// Only in the upgrade to `marrow-v2`.
+    currency: Option<SecondCurrency>,
     keep: bool,
 }
 
@@ -57,7 +59,7 @@ pub(crate) struct Scene<'a> {
 
 impl Stage {
     pub async fn set(dir: &Path, options: &Options, defaults: Size) -> Result<Self> {
-        let (dir, Options { plan, accounts, profile, seed, rate, keep, .. }) =
+        let (dir, Options { plan, accounts, profile, seed, rate, keep, code, .. }) =
             (dir.to_owned(), options.clone());
         let (rate, block_time) =
             (rate.unwrap_or(defaults.rate), plan.block_time.unwrap_or(defaults.block_time));
@@ -67,11 +69,20 @@ impl Stage {
             let devnet = Devnet::create(&dir, &plan)?;
             let opening = Snapshot::open(&devnet.genesis, Runtimes::default())?.state().clone();
             let keys = keys::read_folder(&devnet.keys)?;
-            let traffic = Standard::new(&opening, keys.iter().map(SecretKey::public).collect(), rate, seed)?;
-            let currency = SecondCurrency::new(keys[0].public(), traffic.owned(), rate, seed);
+            let traffic = Traffic::new(&opening, keys.iter().map(SecretKey::public).collect(), rate, seed)?;
+            let currency = code.is_none().then(|| SecondCurrency::new(keys[0].public(), traffic.owned(), rate, seed));
+            let code = match code {
+                Some(path) => stepwise_admin::files::read_code(&path)?,
+                None if matches!(traffic, Traffic::Own(_)) => bail!("the ledger is not Marrow, so give its next version as --code"),
+                None => MARROW_V2.to_vec(),
+            };
+            ensure!(
+                stepwise_vm::check(&code)?.converts_from == Some(opening.system().layout),
+                "the module does not convert from the genesis folder's layout, so there is no migration to show"
+            );
             let mut notes = vec![setting(devnet.nodes.len(), rate, block_time)?];
             notes.extend(traffic.caveat());
-            Ok(Self { devnet, opening, traffic, notes, keys, currency, keep })
+            Ok(Self { devnet, opening, traffic, notes, keys, code, currency, keep })
         })
         .await
     }
@@ -88,7 +99,8 @@ impl Stage {
         items_per_block: Option<u64>,
         beside: impl AsyncFnOnce(Scene<'_>) -> Result<()>,
     ) -> Result<Report> {
-        let Self { devnet, opening, traffic, notes, keys, currency, keep } = self;
+        let Self { devnet, opening, traffic, notes, keys, code, currency, keep } = self;
+        let adds_currency = currency.is_some();
         let (giant, record) = (Some(traffic.giant().to_owned()), devnet.dir().join("record.jsonl"));
         let mut load = Load::start(Setup { nodes: devnet.clients()?, keys, opening, giant, record }).await?;
         let line = load.show_progress();
@@ -101,14 +113,14 @@ impl Stage {
             beside(Scene { devnet: &devnet, processes: &processes, tips, shown_by, recorder, line: &line });
         let ceiling = Ceiling { items: items_per_block, steps: None };
         let trouble = tokio::select! {
-            result = try_join(upgrade(&devnet, &mut load, &line, ceiling, currency), beside) => result.err(),
+            result = try_join(upgrade(&devnet, &mut load, &line, ceiling, (&code, currency)), beside) => result.err(),
             error = first_death(&devnet, &processes) => Some(error),
         };
         line.say("Waiting for the last transactions, then checking every answer against the books");
         drop(line);
         let mut report = load.finish(trouble, std::future::pending()).await?;
         report.notes.splice(0..0, notes);
-        demand_everything(&mut report);
+        demand_everything(&mut report, adds_currency);
         let mut processes = processes.into_inner();
         if let Err(error) = processes.check_alive(&devnet.nodes) {
             report.fail(Check::Coverage, error);
@@ -129,10 +141,10 @@ async fn upgrade(
     load: &mut Load,
     line: &ProgressLine,
     ceiling: Ceiling,
-    currency: SecondCurrency,
+    (code, currency): (&[u8], Option<SecondCurrency>),
 ) -> Result<()> {
     let nodes = devnet.connect()?;
-    let terms = load.during(devnet.upgrade(&nodes, MARROW_V2, ceiling, false, Default::default())).await??;
+    let terms = load.during(devnet.upgrade(&nodes, code, ceiling, false, Default::default())).await??;
     line.say(format_args!(
         "The operators authorized {} for height {}, and it is uploaded",
         terms.code_hash, terms.height
@@ -141,20 +153,23 @@ async fn upgrade(
     line.say("A quorum of validators has compiled it and is ready");
     let header = reach(load, |header| header.height >= terms.height).await?;
     ensure!(header.code_hash == terms.code_hash, "the upgrade was not enacted at height {}", terms.height);
-    line.say(format_args!("Enacted at height {}: v2 runs, and the migration has begun", terms.height));
+    let name = if currency.is_some() { "v2" } else { "the new code" };
+    line.say(format_args!("Enacted at height {}: {name} runs, and the migration has begun", terms.height));
 
-    let operators = devnet.operator_keys()?;
-    let nodes = nodes.renewed();
-    let adding = governance::decide(&nodes, currency.creation(), &operators);
-    let decision = load.during(adding).await?.context("cannot add a currency")?;
-    line.say(format_args!(
-        "Added {} at height {}. Issuing, transferring and holding it",
-        currency::CODE,
-        decision.height
-    ));
-    let issued = load.play(currency.issuance().into_iter());
-    load.during(issued).await???;
-    load.play(currency);
+    if let Some(currency) = currency {
+        let operators = devnet.operator_keys()?;
+        let nodes = nodes.renewed();
+        let adding = governance::decide(&nodes, currency.creation(), &operators);
+        let decision = load.during(adding).await?.context("cannot add a currency")?;
+        line.say(format_args!(
+            "Added {} at height {}. Issuing, transferring and holding it",
+            currency::CODE,
+            decision.height
+        ));
+        let issued = load.play(currency.issuance().into_iter());
+        load.during(issued).await???;
+        load.play(currency);
+    }
 
     let closing = load.tip().borrow().header.height + CLOSING_BLOCKS;
     let header = reach(load, |header| header.migration.phase != Phase::Migrating).await?;
@@ -190,13 +205,13 @@ pub fn demand_none(count: u64, what: &str, report: &mut Report) {
 }
 
 /// The whole job must be done and checked, with or without faults.
-fn demand_everything(report: &mut Report) {
+fn demand_everything(report: &mut Report, adds_currency: bool) {
     let (writes, reads) = (report.writes, report.reads);
     demand_none(writes.never_accepted + writes.set_aside, "transactions never ran", report);
     demand_none(writes.unchecked + reads.unchecked, "answers could not be checked", report);
     if report.finish_height.is_none() {
         report.fail(Check::Coverage, "the migration did not finish");
-    } else if report.other_currency_writes == 0 {
+    } else if adds_currency && report.other_currency_writes == 0 {
         report.fail(Check::Coverage, "no transaction in the second currency took effect");
     }
 }

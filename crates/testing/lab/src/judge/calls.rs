@@ -98,7 +98,8 @@ struct TransferText {
 
 impl Op {
     pub fn parse(call: &str, names: &mut Names) -> Self {
-        serde_json::from_str(call).ok().and_then(|text| Self::known(text, names)).unwrap_or_else(|| {
+        let of_marrow = serde_json::from_str(call).ok().filter(|_| names.own_funds.is_none());
+        of_marrow.and_then(|text| Self::known(text, names)).unwrap_or_else(|| {
             let (mut mentions, mut values) = (Vec::new(), Vec::from_iter(serde_json::from_str(call)));
             while let Some(value) = values.pop() {
                 match value {

@@ -47,6 +47,9 @@ const UNLISTED_FAULTS: &str = "blocks exceeded the budget by a wait for staging,
 const UNASKED_POSTINGS: &str = "scheduled calls or conversions moved money, and the books cannot tell whether the \
                                 amounts are right. Check them yourself, and give --own-rules";
 
+const OWN_LEDGER: &str = "The ledger is not Marrow, so the books predict no call's outcome. They check that each posting starts \
+                          where the last one ended, and that each read shows the funds that the postings give.";
+
 /// Takes a record's events, then gives its report.
 pub struct Judge {
     start: Start,
@@ -162,6 +165,11 @@ impl Judge {
                 }
             }
             Event::OwnRules => self.books.has_own_rules = true,
+            Event::OwnLedger(funds) => {
+                if names.own_funds.replace(funds).is_none() {
+                    report.notes.push(OWN_LEDGER.to_owned());
+                }
+            }
             Event::Usage { peak_rss_bytes, disk_bytes, .. } => {
                 report.peak_rss_bytes = report.peak_rss_bytes.max(peak_rss_bytes);
                 report.peak_disk_bytes = report.peak_disk_bytes.max(Some(disk_bytes));

@@ -2,7 +2,7 @@
 
 use super::{
     books::Books,
-    rows::{Hold, Item, Names, Row, digest},
+    rows::{Hold, Item, Name, Names, Row, digest},
 };
 use crate::report::{Check, Report};
 use serde_json::Value;
@@ -82,13 +82,27 @@ impl Books {
                 }
             }
         }
-        self.doubt(postings.iter(call).flatten().filter_map(|posting| names.find(posting.account)));
+        self.doubt_after_call(postings.iter(call).flatten().filter_map(|it| names.find(it.account)), names);
+    }
+
+    /// Doubts the accounts of a call that the books do not know. Of an own ledger's accounts they keep only the funds, which
+    /// postings show in full, so there the call can only have opened one unseen.
+    pub fn doubt_after_call(&mut self, accounts: impl Iterator<Item = Name>, names: &Names) {
+        let is_known = |name: &Name| matches!(self.row((*name).into()), Some(Row::Account(_)));
+        self.doubt(Vec::from_iter(accounts.filter(|name| names.own_funds.is_none() || !is_known(name))));
     }
 
     /// Gives the amount that it has replaced, if the books keep that one.
     fn post(&mut self, item: Item, posting: PostingRef<'_>, call: &str, names: &mut Names) -> Option<u128> {
         let PostingRef { asset, bucket, after, .. } = posting;
-        let currency = names.currency(Some(String::from_utf8_lossy(asset).into_owned())).other();
+        let (currency, bucket) = match &names.own_funds {
+            None => (names.currency(Some(String::from_utf8_lossy(asset).into_owned())).other(), bucket),
+            Some(funds) => {
+                let is_asset = funds.asset.as_ref().is_none_or(|it| it.as_bytes() == asset);
+                (is_asset && funds.bucket.as_bytes() == bucket && item.hold.is_none())
+                    .then_some((None, &b"available"[..]))?
+            }
+        };
         let (held, row) = match (self.row(item)?.clone(), bucket) {
             (Row::Account(account), b"available") => (
                 account.purse(currency).0,
@@ -147,6 +161,28 @@ mod tests {
             assert_eq!(Vec::from_iter(report.problems.iter().map(|it| it.check)), problems);
             assert_eq!(books.row(item), Some(&row(93)));
             assert_eq!(report.unjudged.postings_of_calls, 1);
+        }
+    }
+
+    #[test]
+    fn an_own_ledgers_funds_follow_their_bucket_and_leave_no_doubt() {
+        for (before, problems) in [(100, vec![]), (101, vec![Check::Answers])] {
+            let (mut books, mut names, mut report) = (Books::default(), Names::default(), Report::default());
+            names.own_funds = serde_json::from_str(r#"{"field": "cash", "bucket": "free"}"#).unwrap();
+            let (item, mut postings) = (names.add("a").into(), CallPostings::default());
+            let mut row = |cash: &str| {
+                let answer = serde_json::json!({"account": "a", "owner": "00".repeat(32), "cash": cash});
+                Row::parse(item, &answer, &mut names).unwrap()
+            };
+            let (opening, closing) = (row("100"), row("93"));
+            books.open(item, opening);
+            for (bucket, before, after) in [(&b"free"[..], before, 93), (b"available", 5, 12)] {
+                postings
+                    .push("", PostingRef { account: "a", entry: None, asset: b"EUR", bucket, before, after });
+            }
+            books.follow(1, (Origin::Member, "", &postings), &mut names, &mut report);
+            assert_eq!(Vec::from_iter(report.problems.iter().map(|it| it.check)), problems);
+            assert_eq!((books.row(item), books.is_doubtful(item)), (Some(&closing), false));
         }
     }
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Deserializer, de::Error};
 use serde_json::{Value, json};
 use std::{collections::HashMap, sync::Arc};
+use stepwise_offline::traffic::Funds;
 use stepwise_types::{Hash, PublicKey};
 
 const ORIGINAL_CURRENCY: &str = "MRW";
@@ -20,6 +21,8 @@ pub struct Name(u32);
 pub struct Names {
     texts: Vec<Arc<str>>,
     known: HashMap<Arc<str>, Name>,
+    /// Where an account's money shows, on a ledger other than Marrow.
+    pub own_funds: Option<Funds>,
 }
 
 impl Names {
@@ -121,6 +124,7 @@ impl Item {
     pub fn parse(request: &str, names: &mut Names) -> Option<Self> {
         Some(match serde_json::from_str(request).ok()? {
             QueryText::Account { account } => names.account(&account)?.into(),
+            QueryText::Hold { .. } if names.own_funds.is_some() => return None,
             QueryText::Hold { account, hold } => {
                 Self { account: names.account(&account)?, hold: Some(hold.hold()?) }
             }
@@ -224,6 +228,12 @@ impl Row {
     pub fn parse(item: Item, answer: &Value, names: &mut Names) -> Option<Self> {
         if answer.is_null() {
             return Some(Self::Absent);
+        }
+        if let Some(Funds { field, .. }) = &names.own_funds {
+            let (owner, Number(balance)) =
+                (PublicKey::deserialize(&answer["owner"]).ok()?, Answered::deserialize(&answer[field]).ok()?);
+            let row = Self::Account(Account { owner, balance, purses: Vec::new() });
+            return (answer["account"] == names.text(item.account)).then_some(row);
         }
         if item.hold.is_none() {
             let AccountText { account, owner, balance, currencies } =

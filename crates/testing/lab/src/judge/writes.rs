@@ -227,7 +227,7 @@ impl Writes {
             }
             if let (Op::Unknown { mentions, text }, Some(own), true) = (&write.op, own, succeeded) {
                 books.follow(height, (Origin::Member, text, &own.postings), names, report);
-                books.doubt(mentions.iter().copied());
+                books.doubt_after_call(mentions.iter().copied(), names);
                 report.foreign_transactions += u64::from(!ours);
                 continue;
             }

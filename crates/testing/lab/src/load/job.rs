@@ -1,6 +1,6 @@
 //! A whole run of `stepwise load`, from finding its starting balances to its report.
 
-use super::{ABSENCE_PATIENCE, Load, Setup, Standard, Step, payday::with_payday, script, source};
+use super::{ABSENCE_PATIENCE, Load, Setup, Step, Traffic, payday::with_payday, script, source};
 use crate::{
     MAX_RATE, blocking,
     network::Devnet,
@@ -197,9 +197,8 @@ impl Job {
             held.is_empty() || !members.is_empty(),
             "none of the keys is a member's, so nothing could be sent"
         );
-        let traffic = Standard::new(opening, members, self.rate, self.seed)?;
-        let mut notes =
-            vec![format!("Standard traffic at {} transfers a second, seed {}.", self.rate, self.seed)];
+        let traffic = Traffic::new(opening, members, self.rate, self.seed)?;
+        let mut notes = vec![format!("{}, seed {}.", traffic.describe(self.rate), self.seed)];
         notes.extend(
             (strangers > 0).then(|| format!("{strangers} of the keys are not members, and send nothing.")),
         );

@@ -11,6 +11,7 @@ mod send;
 mod session;
 mod source;
 mod standard;
+mod traffic;
 mod verdict;
 mod watch;
 
@@ -18,6 +19,7 @@ pub use job::Job;
 pub use progress::ProgressLine;
 pub use session::Tip;
 pub use standard::Standard;
+pub use traffic::Traffic;
 pub use verdict::judge_records;
 
 use crate::{
@@ -37,6 +39,7 @@ use std::{
 };
 use stepwise_client::{Client, Nodes};
 use stepwise_engine::State;
+use stepwise_offline::traffic::Typical;
 use stepwise_types::{Genesis, Header, Height, Phase, PublicKey, SecretKey, Void, api::Condition};
 use tokio::{
     sync::watch::Receiver,
@@ -131,6 +134,9 @@ impl Load {
             began: Some(SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64 - session.now()),
         };
         session.recorder.add(Event::Start(Box::new(start)));
+        if let Some(typical) = Typical::of(&setup.opening)? {
+            session.recorder.add(Event::OwnLedger(typical.funds));
+        }
 
         let mut load = Self {
             keys: Arc::new(setup.keys.into_iter().map(|key| (key.public(), key)).collect()),

@@ -75,6 +75,8 @@ pub enum Event {
     Sound { reads: Vec<(String, Height)> },
     /// The tester has said that the module has rules of its own, besides Marrow's.
     OwnRules,
+    /// The module describes its own traffic, so none of Marrow's rules apply. The books follow these funds by postings.
+    OwnLedger(stepwise_offline::traffic::Funds),
     /// A node's peak memory so far, and its disk now.
     Usage { node: usize, peak_rss_bytes: Option<u64>, disk_bytes: u64 },
     /// The snapshot's answer to a query for an account, hold or currency that the run touched.

@@ -1,8 +1,11 @@
 //! `genesis generate`, `genesis import` and `export`.
 
-use crate::output::{Output, text};
+use crate::{
+    files::read_code,
+    output::{Output, text},
+};
 use std::{io, os::fd::AsFd, path::PathBuf};
-use stepwise_offline::{Format, ImportOptions, Recipe};
+use stepwise_offline::{Format, ImportOptions, MARROW_V1, Map, Recipe};
 
 #[derive(clap::Subcommand)]
 pub enum Genesis {
@@ -14,13 +17,19 @@ pub enum Genesis {
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
     },
-    /// Write v1 state from JSON Lines or CSV, in any row order; owners become members
+    /// Write a first state from JSON Lines or CSV, in any row order; owners become members
     Import {
         /// The rows; /dev/stdin reads a pipe
         file: PathBuf,
         /// A new or empty folder
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
+        /// The module that the chain starts with. The rows are those that it exports [default: marrow-v1]
+        #[arg(long, value_name = "MODULE")]
+        code: Option<PathBuf>,
+        /// A TOML file that maps a spreadsheet's columns, decimal amounts and owners' names to those rows
+        #[arg(long, value_name = "FILE")]
+        map: Option<PathBuf>,
         #[command(flatten)]
         options: ImportOptions,
     },
@@ -44,7 +53,15 @@ pub fn genesis(command: Genesis, output: Output) -> anyhow::Result<()> {
     let founded = match command {
         Genesis::FromSnapshot(command) => return command.run(output),
         Genesis::Generate { recipe, out } => stepwise_offline::generate(recipe, &out)?,
-        Genesis::Import { file, out, options } => stepwise_offline::import(&file, &out, &options)?,
+        Genesis::Import { file, out, code: None, map: None, options } => {
+            stepwise_offline::import(&file, &out, &options)?
+        }
+        Genesis::Import { file, out, code, map, options } => {
+            let code = code.as_deref().map_or_else(|| Ok(MARROW_V1.to_vec()), read_code)?;
+            let map = map.as_deref().map(Map::read).transpose()?.unwrap_or_default();
+            let imported = stepwise_offline::import_for((&code, &map), &file, &out, &options)?;
+            return output.print(&imported, &imported);
+        }
     };
     output.print(&founded, &founded)
 }

@@ -105,17 +105,17 @@ pub struct Frozen {
     pub first_line: u64,
 }
 
+impl fmt::Display for Frozen {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "FROZEN       {} accounts have an owner that is no usable key", HumanCount(self.accounts))
+    }
+}
+
 impl fmt::Display for Founded {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [accounts, holds, members] = [self.accounts, self.holds, self.members].map(HumanCount);
         writeln!(f, "{accounts} accounts, {holds} holds, {members} members, {}", DecimalBytes(self.bytes))?;
-        if let Some(Frozen { accounts, .. }) = self.frozen {
-            writeln!(
-                f,
-                "FROZEN       {} accounts have an owner that is no usable key",
-                HumanCount(accounts)
-            )?;
-        }
+        self.frozen.iter().try_for_each(|frozen| writeln!(f, "{frozen}"))?;
         if !self.held_calls.is_empty() {
             writeln!(f, "HELD         {}", self.held_calls)?;
         }

@@ -7,7 +7,7 @@ use crate::{
     Error,
     compare::script::transaction,
     remote::{Blocks, Unusable},
-    traffic::{self, SAMPLE_ACCOUNTS, Traffic, script::Step},
+    traffic::{self, OwnTraffic, SAMPLE_ACCOUNTS, Traffic, Typical, script::Step},
 };
 use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc};
@@ -17,10 +17,13 @@ use stepwise_types::{Hash, Height, Nonce, PublicKey, SecretKey, Transaction, lim
 /// The sample takes whole blocks until it has this many calls, which is about one block of standard traffic.
 const SAMPLE_CALLS: usize = 18_000;
 
-/// Recorded blocks for as long as there are any, then standard traffic.
+/// Gives the next call, and its signer.
+type Synthetic = Box<dyn FnMut() -> (PublicKey, String) + Send>;
+
+/// Recorded blocks for as long as there are any, then the running module's typical traffic, or else the standard one.
 pub struct Calls {
     recorded: Option<Blocks>,
-    synthetic: Option<Traffic>,
+    synthetic: Option<Synthetic>,
     /// The synthetic calls of one block, in thousandths, and the fraction that is owed.
     per_block: u64,
     owed: u64,
@@ -55,11 +58,26 @@ impl Calls {
         let members = Arc::<[PublicKey]>::from(state.members());
         let senders = members.clone();
         let is_member = Box::new(move |owner: &PublicKey| senders.binary_search(owner).is_ok());
-        let synthetic = if rate > 0 { Traffic::over(state, seed, SAMPLE_ACCOUNTS, is_member)? } else { None };
+        let (synthetic, per_block) = match Typical::of(state)? {
+            _ if rate == 0 => (None, 0),
+            Some(typical) => {
+                let own = OwnTraffic::over(state, &typical, seed, &is_member)?;
+                (own.map(|mut own| Box::new(move || own.next_call()) as Synthetic), rate * block_time_ms)
+            }
+            None => {
+                let standard = Traffic::over(state, seed, SAMPLE_ACCOUNTS, is_member)?.map(|mut traffic| {
+                    Box::new(move || {
+                        let (call, accounts) = (traffic.next_call(), traffic.accounts());
+                        (accounts[call.sender()].owner, call.to_json(accounts))
+                    }) as Synthetic
+                });
+                (standard, traffic::calls_per_second(rate * block_time_ms))
+            }
+        };
         Ok(Self {
             recorded,
             synthetic,
-            per_block: traffic::calls_per_second(rate * block_time_ms),
+            per_block,
             owed: 0,
             sent: 0,
             salt: state.header().hash(),
@@ -99,11 +117,7 @@ impl Calls {
                 let Some(traffic) = synthetic else { return Ok(Vec::new()) };
                 let due = self.owed + self.per_block;
                 self.owed = due % 1000;
-                let next = |_| {
-                    let (call, accounts) = (traffic.next_call(), traffic.accounts());
-                    (accounts[call.sender()].owner, call.to_json(accounts))
-                };
-                (0..due / 1000).map(next).collect()
+                (0..due / 1000).map(|_| traffic()).collect()
             }
         };
         let unsigned = |(signer, call)| {

@@ -3,10 +3,12 @@
 //! The stream does not depend on any answer, so the same seed gives a rehearsal and a live run the
 //! same calls.
 
+mod own;
 mod sample;
 pub mod script;
 mod tail;
 
+pub use own::{Funds, OwnTraffic, Typical};
 pub use sample::sample;
 
 use crate::Error;
@@ -245,7 +247,8 @@ impl Traffic {
             }
         };
         // The poorer side sets the size in both directions, so that no balance drifts downward.
-        let amount = self.amount(self.accounts[from].balance.min(self.accounts[to].balance));
+        let amount =
+            small_amount(&mut self.calls, self.accounts[from].balance.min(self.accounts[to].balance));
         Call::Transfer { from, to, amount }
     }
 
@@ -265,14 +268,14 @@ impl Traffic {
         // Random ids spread over the whole account, on both sides of a cursor inside it.
         let hold = self.calls.random_range(0..1 << 63);
         self.placed.push_back((account, hold));
-        let amount = self.amount(self.accounts[account].balance / 5) * 5;
+        let amount = small_amount(&mut self.calls, self.accounts[account].balance / 5) * 5;
         Call::PlaceHold { account, hold, amount, memo: format!("card authorization {}", self.call_count) }
     }
+}
 
-    /// An amount so small against `balance` that millions of them rarely add up to it.
-    fn amount(&mut self, balance: u128) -> u64 {
-        self.calls.random_range(1..=(balance / 4000).clamp(1, 10_000) as u64)
-    }
+/// An amount so small against `balance` that millions of them rarely add up to it.
+fn small_amount(random: &mut ChaCha8Rng, balance: u128) -> u64 {
+    random.random_range(1..=(balance / 4000).clamp(1, 10_000) as u64)
 }
 
 /// The calls in one second of standard traffic at `rate` transfers a second.

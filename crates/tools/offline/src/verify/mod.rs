@@ -17,6 +17,7 @@ mod tip;
 pub use meaning::Meaning;
 pub(crate) use meaning::Modules;
 pub use report::{Audit, CorrectionAudit, Enactment, EnactmentKind, MigrationAudit};
+pub use tip::UNSEALED_BLOCKS;
 
 use crate::{
     AssetChange, Error, Money,
@@ -60,7 +61,8 @@ pub struct VerifyOptions {
     pub accepted: Vec<String>,
 }
 
-fn expected_change(text: &str) -> Result<(String, String), &'static str> {
+/// Reads `ASSET=AMOUNT`.
+pub fn expected_change(text: &str) -> Result<(String, String), &'static str> {
     let read = |(asset, amount): (&str, &str)| Some((asset.into(), amount.parse::<I256>().ok()?.to_string()));
     text.rsplit_once('=')
         .and_then(read)

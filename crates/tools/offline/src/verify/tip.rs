@@ -8,7 +8,7 @@ use stepwise_client::{Client, Error, Nodes};
 use stepwise_types::{Hash, Height, api::MAX_HOPS};
 
 /// A node that is up to date may have run this many blocks whose seal it has yet to store.
-const UNSEALED_BLOCKS: Height = 3;
+pub const UNSEALED_BLOCKS: Height = 3;
 
 /// What a node says of its chain.
 #[derive(Clone)]

@@ -1,7 +1,10 @@
-//! Makes v1 state from a file of rows, in any order and of any size.
+//! Makes a first state from a file of rows, in any order and of any size: for `marrow-v1` here, and for any module in [`own`].
 
+mod cells;
 mod escapes;
+mod expected;
 mod marks;
+pub mod own;
 mod owners;
 mod placed;
 pub(crate) mod row;
@@ -18,8 +21,11 @@ use crate::{
     ledger::parallel::{PART_BYTES, Packed, in_order},
     meter::{Meter, note},
 };
+use cells::Delimiter;
 pub use escapes::Escape;
+pub use expected::Expected;
 use marks::{Marks, Spelling};
+use own::{Map, Sheet};
 use owners::Owners;
 use placed::Place;
 use row::{Field, Kind, Row, Values, damage, shown};
@@ -45,9 +51,9 @@ const MAX_BAD_LINES: usize = 20;
 /// The settings of [`import`].
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct ImportOptions {
-    /// Write nothing unless all balances and holds add up to this. Take it from the system that wrote the file
-    #[arg(long, value_name = "CENTS")]
-    pub expect_total: Option<u128>,
+    /// Write nothing unless all the money adds up to this, in cents or as EUR=1981114,JPY=500. Take it from the system that wrote the file
+    #[arg(long, value_name = "TOTAL")]
+    pub expect_total: Option<Expected>,
     /// Take ids as they stand, even if they look padded, rounded, escaped or guarded against spreadsheets
     #[arg(long)]
     pub keep_ids: bool,
@@ -86,15 +92,48 @@ fn import_from(
     options: &ImportOptions,
     memory: usize,
 ) -> Result<Founded, Error> {
+    let folder = Folder::output(out)?;
+    let (Contents { owners, count, ends, held, warnings }, mut rows) =
+        read_whole((source, size), None, &folder, options, memory)?;
+    let meter = Meter::new("building", count, "rows");
+    let mut previous = None;
+    let parts = std::iter::from_fn(|| next_part(&mut rows, &mut previous).transpose());
+    let add = |rows: Packed, batch: &mut Batch| {
+        meter.add(rows.len() as u64);
+        rows.iter().map(placed::unpack).try_for_each(|(place, row)| batch.add(place.key, place.line, &row))
+    };
+    let founded = found(&folder, (owners.members(), held), until_error(parts), add)?;
+    match &options.expect_total {
+        Some(Expected::One(expected)) if *expected != founded.cents.total() => {
+            return Err(Error::Refused(format!(
+                "the file's total is {}, not {expected}, so it is cut short or not the one meant; nothing was written",
+                founded.cents
+            )));
+        }
+        Some(expected) => expected.check(&[("MRW".to_owned(), founded.cents.total().to_string())].into())?,
+        None => {}
+    }
+    folder.keep()?;
+    let may_be_cut = ends.firsts == 0 && options.expect_total.is_none();
+    Ok(Founded { may_be_cut, frozen: owners.frozen(), warnings: warn(warnings, &owners), ..founded })
+}
+
+/// Sorts a file's rows, and refuses one that is not whole. With a `map`, they are those of any module.
+fn read_whole(
+    (source, size): (impl Read + Send, u64),
+    map: Option<&Map>,
+    folder: &Folder,
+    options: &ImportOptions,
+    memory: usize,
+) -> Result<(Contents, Sorted), Error> {
     if options.memo_escapes.contains(&Escape::None)
         && options.memo_escapes.iter().any(|it| !matches!(it, Escape::None | Escape::Quotes))
     {
         return Err(Error::Refused("--memo-escapes takes `none` or some escapes, and not both".to_owned()));
     }
-    let folder = Folder::output(out)?;
     let mut sorter = Sorter::new(folder.path(), memory)?;
-    let Contents { owners, count, ends, mut held, mut warnings } =
-        read(source, size, options, |rows| sorter.add(rows))?;
+    let Contents { owners, count, ends, mut held, warnings } =
+        read(source, size, map, options, |rows| sorter.add(rows))?;
     if count == 0 {
         return Err(Error::Refused("the file holds no rows".to_owned()));
     }
@@ -114,21 +153,11 @@ fn import_from(
         held = Held::default();
     }
     Holds::at_genesis(&held).map_err(Error::Refused)?;
-    let meter = Meter::new("building", count, "rows");
-    let (mut rows, mut previous) = (sorter.finish()?, None);
-    let parts = std::iter::from_fn(|| next_part(&mut rows, &mut previous).transpose());
-    let add = |rows: Packed, batch: &mut Batch| {
-        meter.add(rows.len() as u64);
-        rows.iter().map(placed::unpack).try_for_each(|(place, row)| batch.add(place.key, place.line, &row))
-    };
-    let founded = found(&folder, (owners.members(), held), until_error(parts), add)?;
-    if let Some(expected) = options.expect_total.filter(|expected| *expected != founded.cents.total()) {
-        return Err(Error::Refused(format!(
-            "the file's total is {}, not {expected}, so it is cut short or not the one meant; nothing was written",
-            founded.cents
-        )));
-    }
-    folder.keep()?;
+    Ok((Contents { owners, count, ends, held, warnings }, sorter.finish()?))
+}
+
+/// Prints the warnings, with one for the accounts that nobody can spend from.
+fn warn(mut warnings: Vec<String>, owners: &Owners) -> Vec<String> {
     warnings.extend(owners.frozen().map(|Frozen { accounts, first_line }| {
         format!(
             "line {first_line}: the owner is not a usable Ed25519 key, so nobody can spend from this account. \
@@ -136,8 +165,7 @@ fn import_from(
         )
     }));
     warnings.iter().for_each(|warning| note(format_args!("warning: {warning}")));
-    let may_be_cut = ends.firsts == 0 && options.expect_total.is_none();
-    Ok(Founded { may_be_cut, frozen: owners.frozen(), warnings, ..founded })
+    warnings
 }
 
 /// The rows of a file in memory, in its order, each checked by itself and spelled as JSON in one way.
@@ -153,7 +181,7 @@ pub fn read_rows(file: &[u8]) -> Result<Vec<String>, Error> {
         numeric_memos: true,
         ..Default::default()
     };
-    read(file, file.len() as u64, &as_it_stands, keep)?;
+    read(file, file.len() as u64, None, &as_it_stands, keep)?;
     Ok(rows)
 }
 
@@ -194,24 +222,36 @@ struct Parsed {
 fn read(
     source: impl Read + Send,
     size: u64,
+    map: Option<&Map>,
     options: &ImportOptions,
     mut keep: impl FnMut(Packed) -> Result<(), Error>,
 ) -> Result<Contents, Error> {
     let mut lines = Lines::new(source, MAX_ROW_BYTES)?;
     let (owners, mut count, mut ends, mut held) =
         (Owners::default(), 0, ends::Found::default(), Held::default());
-    let (table, mut first) = match first_line(&mut lines)? {
-        None => return Ok(Contents::default()),
-        Some(line) if line.text.trim_start().starts_with('{') => (None, Some(line)),
-        Some(line) => (Some(find_table(line, &mut lines)?), None),
-    };
+    let Some(line) = first_line(&mut lines)? else { return Ok(Contents::default()) };
+    let (mut table, mut sheet, mut first) = (None, None, None);
+    match (line.text.trim_start(), map) {
+        (text, _) if text.trim_end() == "[" || text.starts_with("[{") => {
+            let cause = "this is a JSON array; write one object on each line, as `jq -c '.[]'` does";
+            return Err(Error::line(line.number, cause));
+        }
+        (text, Some(map)) if text.starts_with('{') && *map != Map::default() => {
+            return Err(Error::line(line.number, "this is JSON, and --map describes CSV"));
+        }
+        (text, _) if text.starts_with('{') => first = Some(line),
+        (_, Some(map)) => sheet = Some(Sheet::find(line, &mut lines, map)?),
+        (_, None) => table = Some(find_table(line, &mut lines)?),
+    }
+    let delimiter =
+        table.as_ref().map(|it| Delimiter(it.delimiter)).or(sheet.as_ref().map(|it| it.delimiter));
     let (meter, mut is_over) = (Meter::of_bytes("reading", size), false);
     let cut = || {
         let (mut raw, limit) = ((!is_over).then(Raw::default)?, lines.bytes() + PART_BYTES as u64);
         while !is_over && lines.bytes() < limit {
-            let next = match (first.take(), &table) {
+            let next = match (first.take(), delimiter) {
                 (Some(line), _) => Ok(Some(line)),
-                (None, Some(table)) => table.record(&mut lines),
+                (None, Some(delimiter)) => delimiter.record(&mut lines),
                 (None, None) => lines.next_line().map_err(Error::from),
             };
             match next {
@@ -227,7 +267,10 @@ fn read(
     };
     let (mut errors, mut warnings, mut doubtful, mut first_doubtful) = (Vec::new(), Vec::new(), 0, None);
     let mut marks = Marks::default();
-    let work = |raw| parse(raw, table.as_ref(), &owners, options);
+    let work = |raw| match map {
+        Some(_) => Ok(own::parse(raw, sheet.as_ref(), options)),
+        None => parse(raw, table.as_ref(), &owners, options),
+    };
     let ended = in_order(std::iter::from_fn(cut), work, |parsed| {
         count += parsed.rows.len() as u64;
         ends.add(parsed.ends);
@@ -244,7 +287,9 @@ fn read(
         }
     });
     if ended.is_ok() && errors.is_empty() {
-        errors.extend(marks.doubts(options).into_iter().map(|(line, cause)| Error::line(line, cause)));
+        // Any text of another module's row is held to the rules for memos.
+        let named = |cause: String| if map.is_some() { cause.replacen("`memo`", "a cell", 1) } else { cause };
+        errors.extend(marks.doubts(options).into_iter().map(|(line, cause)| Error::line(line, named(cause))));
     }
     let mut errors = errors.into_iter().take(MAX_BAD_LINES).chain(ended.err());
     match errors.next() {
@@ -271,10 +316,6 @@ fn first_line(lines: &mut Lines) -> Result<Option<Line>, Error> {
 }
 
 fn find_table(first: Line, lines: &mut Lines) -> Result<Table, Error> {
-    if first.text.trim() == "[" || first.text.trim_start().starts_with("[{") {
-        let cause = "this is a JSON array; write one object on each line, as `jq -c '.[]'` does";
-        return Err(Error::line(first.number, cause));
-    }
     let (table, title) = Table::find(first, lines)?;
     for line in title {
         note(format_args!("line {line} is above the header, and is skipped as a title"));

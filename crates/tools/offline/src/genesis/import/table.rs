@@ -1,10 +1,8 @@
 //! Reads CSV as spreadsheets and scripts save it.
-//!
-//! Cells are split here and not by the `csv` crate, which never refuses input: after a stray quote
-//! it reads the following rows as part of a memo, and their money is lost without a word.
 
 use super::{
-    ImportOptions, MAX_ROW_BYTES,
+    ImportOptions,
+    cells::{Cell, DELIMITERS, Delimiter, MAX_TITLE_LINES},
     marks::{NULL_MEMO, Spelling},
     row::{Field, Values, damage, shown, unknown},
 };
@@ -20,11 +18,6 @@ use std::borrow::Cow;
 use stepwise_client::files::{Line, Lines};
 use stepwise_types::Held;
 
-const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
-
-/// The header must be among this many first lines that are not empty.
-const MAX_TITLE_LINES: usize = 20;
-
 #[derive(Clone, Copy, PartialEq)]
 enum Column {
     Field(Field),
@@ -36,18 +29,13 @@ enum Column {
 
 /// A file's delimiter and columns.
 pub struct Table {
-    delimiter: char,
+    pub delimiter: char,
     names: Vec<String>,
     columns: Vec<Column>,
     /// The header has spaces around its names, so spaces around a text cell may be layout too.
     padded: bool,
     /// Whether its writer is known to quote. Many leave every text as it is, whatever the delimiter.
     quotes: bool,
-}
-
-struct Cell<'a> {
-    text: Cow<'a, str>,
-    quoted: bool,
 }
 
 impl Table {
@@ -80,7 +68,7 @@ impl Table {
 
     /// A header is a line that names at least two fields.
     fn from_header(line: &Line) -> Result<Option<Self>, Error> {
-        for delimiter in DELIMITERS {
+        for Delimiter(delimiter) in DELIMITERS {
             let padded = line.text.split(delimiter).any(|name| name != name.trim());
             let quotes = line.text.contains('"');
             let mut table = Self { delimiter, names: Vec::new(), columns: Vec::new(), padded, quotes };
@@ -115,8 +103,9 @@ impl Table {
 
     /// The hold on calls in a row of an export, if it has nothing else.
     pub fn held(&self, row: &str) -> Option<Result<Held, String>> {
-        let cells =
-            self.cells(Some(row).filter(|row| self.is_export() && row.contains("held_calls"))?).ok()?;
+        let cells = Delimiter(self.delimiter)
+            .cells(Some(row).filter(|row| self.is_export() && row.contains("held_calls"))?)
+            .ok()?;
         let mut filled = cells.iter().zip(&self.columns).filter(|(cell, _)| !cell.text.trim().is_empty());
         let (cell, _) =
             filled.next().filter(|(_, column)| **column == Column::Blank && filled.next().is_none())?;
@@ -125,64 +114,6 @@ impl Table {
 
     fn names_in(&self, line: &Line) -> Vec<String> {
         line.text.split(self.delimiter).map(|name| name.trim().trim_matches('"').trim().to_owned()).collect()
-    }
-
-    /// The next row, as one line that has the inner line endings in its text.
-    pub fn record(&self, lines: &mut Lines) -> Result<Option<Line>, Error> {
-        let Some(mut row) = lines.next_line()? else { return Ok(None) };
-        let mut is_open = self.ends_in_quotes(&row.text, false);
-        while is_open {
-            let unclosed = || Error::line(row.number, "a quote opens here and is never closed");
-            let line = lines.next_line()?.ok_or_else(unclosed)?;
-            row.text.extend([std::mem::replace(&mut row.ending, line.ending), &line.text]);
-            if row.text.len() > MAX_ROW_BYTES {
-                let cause = format!("a quote opens here and is not closed within {MAX_ROW_BYTES} bytes");
-                return Err(Error::line(row.number, cause));
-            }
-            is_open = self.ends_in_quotes(&line.text, true);
-        }
-        Ok(Some(row))
-    }
-
-    /// Looks at the quotes alone, since one thread does this for the whole file.
-    fn ends_in_quotes(&self, line: &str, mut is_inside: bool) -> bool {
-        let mut at = 0;
-        loop {
-            if is_inside {
-                let Some(end) = closing_quote(&line[at..]) else { return true };
-                at += end + 1;
-            }
-            let Some(quote) = line[at..].find('"') else { return false };
-            at += quote + 1;
-            is_inside = at == 1 || line[..at - 1].ends_with(self.delimiter);
-        }
-    }
-
-    fn cells<'a>(&self, mut rest: &'a str) -> Result<Vec<Cell<'a>>, String> {
-        let mut cells = Vec::with_capacity(self.columns.len());
-        loop {
-            let mut quoted = None;
-            if let Some(inside) = rest.strip_prefix('"') {
-                let end = closing_quote(inside).ok_or("a quote opens here and is never closed")?;
-                (quoted, rest) = (Some(&inside[..end]), &inside[end + 1..]);
-            }
-            let end = rest.bytes().position(|byte| char::from(byte) == self.delimiter);
-            let plain = &rest[..end.unwrap_or(rest.len())];
-            let text = match quoted {
-                None => plain.into(),
-                Some(_) if !plain.trim().is_empty() => {
-                    return Err(format!(
-                        "{} follows a closing quote; double a quote inside a cell",
-                        shown(plain)
-                    ));
-                }
-                Some(text) if text.contains('"') => text.replace("\"\"", "\"").into(),
-                Some(text) => text.into(),
-            };
-            cells.push(Cell { text, quoted: quoted.is_some() });
-            let Some(end) = end else { return Ok(cells) };
-            rest = &rest[end + 1..];
-        }
     }
 
     /// A row's values, or nothing for an empty row or a repeat of the header. `ended` says whether a line
@@ -194,7 +125,7 @@ impl Table {
         options: &ImportOptions,
         note: &mut dyn FnMut(Field, &str, Spelling),
     ) -> Result<Option<Values<'a>>, String> {
-        let cells = self.cells(row)?;
+        let cells = Delimiter(self.delimiter).cells(row)?;
         let texts = || cells.iter().map(|cell| cell.text.trim());
         let names = texts().map(|text| text.trim_start_matches('\u{feff}'));
         if texts().all(str::is_empty) || names.eq(self.names.iter().map(String::as_str)) {
@@ -379,17 +310,5 @@ impl Table {
             ));
         }
         Ok(Some(text))
-    }
-}
-
-/// Where a quoted cell ends: at the first quote that is not doubled.
-fn closing_quote(inside: &str) -> Option<usize> {
-    let mut at = 0;
-    loop {
-        at += inside[at..].find('"')?;
-        if !inside[at + 1..].starts_with('"') {
-            return Some(at);
-        }
-        at += 2;
     }
 }

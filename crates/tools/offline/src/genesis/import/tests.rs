@@ -118,8 +118,11 @@ fn an_export_that_lacks_either_end_needs_its_total() {
             let file = header.concat() + &rows[kept.clone()].concat();
             let refusal = imported(&file, ImportOptions::default()).unwrap_err().to_string();
             assert!(refusal.contains(&format!("not its {lacked}")), "{refusal}");
-            imported(&file, ImportOptions { expect_total: Some(kept.len() as u128), ..Default::default() })
-                .unwrap();
+            imported(
+                &file,
+                ImportOptions { expect_total: Some(Expected::One(kept.len() as u128)), ..Default::default() },
+            )
+            .unwrap();
         }
     }
 }
@@ -292,7 +295,7 @@ fn imported(file: &str, options: ImportOptions) -> Result<Founded, Error> {
 #[test]
 fn a_file_that_is_cut_anywhere_is_refused_or_has_another_total() {
     let file = "account,owner,hold,amount,balance\na,KEY,,,100\na,,7,35,\nb,KEY,,,200";
-    let expecting = ImportOptions { expect_total: Some(335), ..ImportOptions::default() };
+    let expecting = ImportOptions { expect_total: Some(Expected::One(335)), ..ImportOptions::default() };
     assert_eq!(imported(file, expecting.clone()).unwrap().cents, Cents { balances: 300, holds: 35 });
     for cut in 1..=file.len() {
         assert_eq!(imported(&file[..cut], expecting.clone()).is_ok(), cut == file.len());
@@ -344,7 +347,11 @@ fn a_cell_that_may_have_split_a_number_or_swallowed_rows_is_refused() {
         let file = format!("{HEADER}a,KEY,900,,,\n{rows}");
         let refusal = imported(&file, ImportOptions::default()).unwrap_err().to_string();
         assert!(refusal.starts_with("line 3") && refusal.contains(cause), "{refusal}");
-        imported(&file, ImportOptions { expect_total: Some(total), ..ImportOptions::default() }).unwrap();
+        imported(
+            &file,
+            ImportOptions { expect_total: Some(Expected::One(total)), ..ImportOptions::default() },
+        )
+        .unwrap();
     }
     let plain =
         format!("{HEADER}a,KEY,900,,,,\na,,,7,1000,,\na,,,8,1,rent,\na,,,9,1,\"000\",\na,,,10,1,2026\n");
@@ -357,7 +364,7 @@ fn a_total_does_not_settle_a_split_hold_id_that_leaves_it_unchanged() {
         format!("{HEADER}a,KEY,900\na,,,1,250,250\n"),
         "account,owner,balance,amount,hold,memo\na,KEY,900,,,\na,,,250,1,300,\n".to_owned(),
     ] {
-        let options = ImportOptions { expect_total: Some(1150), ..ImportOptions::default() };
+        let options = ImportOptions { expect_total: Some(Expected::One(1150)), ..ImportOptions::default() };
         let refusal = imported(&file, options.clone()).unwrap_err().to_string();
         assert!(refusal.contains("one number") && refusal.contains("--numeric-memos"), "{refusal}");
         assert!(
@@ -430,7 +437,7 @@ fn another_programs_escapes_and_guards_are_refused_unless_they_are_meant() {
         (id(r#"="0099""#), r#"="0099""#, "guard"),
         (id(r#""=""0099""""#), r#"="0099""#, "guard"),
     ] {
-        let options = ImportOptions { expect_total: Some(2), ..ImportOptions::default() };
+        let options = ImportOptions { expect_total: Some(Expected::One(2)), ..ImportOptions::default() };
         let refusal = imported(&file, options.clone()).unwrap_err().to_string();
         assert!(refusal.starts_with("line 3") && refusal.contains(cause), "{refusal}");
         let keep_ids = refusal.contains("--keep-ids");
@@ -506,7 +513,11 @@ fn the_report_says_when_nothing_shows_a_file_to_be_whole() {
     for (file, expect_total, is_unchecked) in
         [(&file, None, true), (&file, Some(3), false), (&export, None, false)]
     {
-        let founded = imported(file, ImportOptions { expect_total, ..Default::default() }).unwrap();
+        let founded = imported(
+            file,
+            ImportOptions { expect_total: expect_total.map(Expected::One), ..Default::default() },
+        )
+        .unwrap();
         assert_eq!([founded.may_be_cut, founded.to_string().contains("UNCHECKED")], [is_unchecked; 2]);
     }
 }

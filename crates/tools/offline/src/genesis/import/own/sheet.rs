@@ -1,0 +1,218 @@
+//! Turns the lines of a CSV file into a module's rows.
+
+use super::Map;
+use crate::{
+    Error,
+    export::sheet::{GUARD, GUARDED_COLUMN, OTHER_COLUMN},
+    genesis::import::{
+        ImportOptions,
+        cells::{Cell, DELIMITERS, Delimiter, MAX_TITLE_LINES},
+        escapes::decode,
+        marks::{Marks, Spelling},
+        row::{Field, damage, shown},
+    },
+    meter::note,
+};
+use serde_json::Value;
+use stepwise_client::files::{Line, Lines};
+
+/// A file's delimiter and columns.
+pub struct Sheet<'a> {
+    pub delimiter: Delimiter,
+    map: &'a Map,
+    names: Vec<String>,
+    /// The field of each column, unless it is left out. A column without a name has an empty one.
+    fields: Vec<Option<String>>,
+}
+
+impl<'a> Sheet<'a> {
+    /// Finds the header, at `first` or below a title. It is the first line that has the column of `account`.
+    pub fn find(first: Line, lines: &mut Lines, map: &'a Map) -> Result<Self, Error> {
+        let wanted = map.columns.get("account").map_or("account", String::as_str);
+        let (start, mut next, mut title) = (first.number, Some(first), Vec::<Line>::new());
+        while let Some(line) = next.filter(|_| title.len() < MAX_TITLE_LINES) {
+            for delimiter in DELIMITERS {
+                let names = names_in(&line.text, delimiter);
+                if names.len() < 2 || !names.iter().any(|name| is_named(name, wanted)) {
+                    continue;
+                }
+                for above in &title {
+                    if names_in(&above.text, delimiter).iter().filter(|cell| !cell.is_empty()).count() > 2 {
+                        let cause = format!("it may be data, but the header is on line {}", line.number);
+                        return Err(Error::line(
+                            above.number,
+                            format!("{cause}; move it below or remove it"),
+                        ));
+                    }
+                    note(format_args!(
+                        "line {} is above the header, and is skipped as a title",
+                        above.number
+                    ));
+                }
+                return Self::new(delimiter, names, map).map_err(|cause| Error::line(line.number, cause));
+            }
+            title.extend(Some(line).filter(|line| !line.text.trim().is_empty()));
+            next = lines.next_line()?;
+        }
+        let cause = format!(
+            "no header has the column {}; name that of `account` under `[columns]` in --map",
+            shown(wanted)
+        );
+        Err(Error::line(start, cause))
+    }
+
+    fn new(delimiter: Delimiter, names: Vec<String>, map: &'a Map) -> Result<Self, String> {
+        for (index, column) in map.columns.values().chain(&map.ignore).enumerate() {
+            if !names.iter().any(|name| is_named(name, column)) {
+                return Err(format!(
+                    "the map names the column {}, and the header has {names:?}",
+                    shown(column)
+                ));
+            }
+            if map.columns.values().take(index).any(|earlier| is_named(earlier, column)) {
+                return Err(format!("the map names the column {} twice", shown(column)));
+            }
+        }
+        let mut fields = Vec::new();
+        for name in &names {
+            let mapped = map.columns.iter().find(|(_, column)| is_named(name, column));
+            let field = mapped.map_or_else(|| name.to_lowercase(), |(field, _)| field.clone());
+            let field = Some(field).filter(|_| !map.ignore.iter().any(|column| is_named(name, column)));
+            if let Some(twice) = field.as_ref().filter(|it| !it.is_empty() && fields.contains(&field)) {
+                return Err(format!("two columns give the field {}", shown(twice)));
+            }
+            fields.push(field);
+        }
+        let choosers = map.amounts.values().filter_map(|amount| amount.by.as_ref());
+        let mut named = map.amounts.keys().chain(&map.json).chain(choosers);
+        match named.find(|field| !fields.iter().flatten().any(|it| it == *field)) {
+            Some(field) => {
+                Err(format!("the map describes the field {}, which no column gives", shown(field)))
+            }
+            None => Ok(Self { delimiter, map, names, fields }),
+        }
+    }
+
+    /// Whether it has the columns that `export` writes.
+    pub fn is_export(&self) -> bool {
+        self.names.ends_with(&[OTHER_COLUMN, GUARDED_COLUMN].map(str::to_owned))
+    }
+
+    /// A line's row as JSON, or nothing for an empty one or a repeat of the header. An empty cell gives no field.
+    pub fn row(
+        &self,
+        (line, text, ended): (u64, &str, bool),
+        options: &ImportOptions,
+        marks: &mut Marks,
+    ) -> Result<Option<String>, String> {
+        let cells = self.delimiter.cells(text)?;
+        let texts = || cells.iter().map(|cell| cell.text.trim().trim_start_matches('\u{feff}'));
+        if texts().all(str::is_empty) || texts().eq(self.names.iter().map(String::as_str)) {
+            return Ok(None);
+        }
+        self.check_shape(&cells, ended, options)?;
+        let filled = self.fields.iter().zip(&cells).filter(|(_, cell)| !cell.text.is_empty());
+        let filled = Vec::from_iter(filled.filter_map(|(field, cell)| Some((field.as_deref()?, cell))));
+        let cell_of = |field| filled.iter().find(|it| it.0 == field).map_or("", |(_, cell)| cell.text.trim());
+        let mut row = serde_json::Map::new();
+        for &(field, cell) in &filled {
+            let (trimmed, amount) = (cell.text.trim(), self.map.amounts.get(field));
+            let value = match (field, amount) {
+                (OTHER_COLUMN, _) if self.is_export() => {
+                    let others: serde_json::Map<_, _> =
+                        serde_json::from_str(trimmed).map_err(|_| format!("`{field}` is no JSON object"))?;
+                    row.extend(others);
+                    continue;
+                }
+                (GUARDED_COLUMN, _) if self.is_export() => continue,
+                _ if self.is_export() => {
+                    match cell_of(GUARDED_COLUMN).split_whitespace().any(|it| it == field) {
+                        true => cell
+                            .text
+                            .strip_prefix(GUARD)
+                            .ok_or(format!("`{field}` has lost its apostrophe"))?
+                            .into(),
+                        false => Value::from(&*cell.text),
+                    }
+                }
+                ("", _) if trimmed.is_empty() => continue,
+                ("", _) => return Err(format!("{} stands in a column without a name", shown(trimmed))),
+                ("owner", _) => self.map.owner(trimmed)?.to_string().into(),
+                (_, Some(amount)) => {
+                    amount.read(field, trimmed, amount.by.as_deref().map_or("", cell_of))?.into()
+                }
+                _ if self.map.json.iter().any(|it| it == field) => json(field, trimmed)?,
+                _ => plain((line, field), cell, options, marks)?.into(),
+            };
+            row.insert(field.to_owned(), value);
+        }
+        Ok(Some(Value::Object(row).to_string()))
+    }
+
+    /// Refuses a line that may have lost or gained a cell, or swallowed other lines.
+    fn check_shape(&self, cells: &[Cell], ended: bool, options: &ImportOptions) -> Result<(), String> {
+        let (count, Delimiter(delimiter)) = (self.names.len(), self.delimiter);
+        if cells.len() != count {
+            return Err(format!(
+                "it has {} cells, and the header has {count}; quote a value that contains {delimiter:?}",
+                cells.len()
+            ));
+        }
+        let spans_rows = |cell: &Cell| {
+            cell.text.contains(['\r', '\n']) && cell.text.matches(delimiter).count() >= count - 1
+        };
+        let doubt = match cells.last() {
+            _ if options.expect_total.is_some() => return Ok(()),
+            Some(last) if !ended && !last.quoted && !self.is_export() => {
+                "the file stops with no line ending, so it may be cut short inside this row"
+            }
+            _ if !self.is_export() && cells.iter().any(spans_rows) => {
+                "a quoted cell goes on over lines that may be rows of their own"
+            }
+            _ => return Ok(()),
+        };
+        Err(format!("{doubt}; mend the file, or if it is right, give --expect-total"))
+    }
+}
+
+/// An id or another text.
+fn plain(
+    (line, field): (u64, &str),
+    cell: &Cell,
+    options: &ImportOptions,
+    marks: &mut Marks,
+) -> Result<String, String> {
+    let spelling = if cell.quoted { Spelling::Quoted } else { Spelling::Bare };
+    if field != "account" {
+        marks.note(line, Field::Memo, &cell.text, spelling);
+        return match options.memo_escapes.is_empty() {
+            true => Ok(cell.text.to_string()),
+            false => decode(&cell.text, spelling, &options.memo_escapes),
+        };
+    }
+    marks.note(line, Field::Account, &cell.text, spelling);
+    match damage(&cell.text).filter(|_| !cell.quoted && !options.keep_ids) {
+        Some(damage) => Err(format!(
+            "the id {} {damage}; mend the file, or if the id is meant, give --keep-ids",
+            shown(&cell.text)
+        )),
+        None => Ok(cell.text.to_string()),
+    }
+}
+
+/// Spreadsheets write `TRUE`. A number that JSON would round is refused.
+fn json(field: &str, cell: &str) -> Result<Value, String> {
+    let flag = cell.to_ascii_lowercase().parse().ok().map(Value::Bool);
+    let value = flag.or_else(|| serde_json::from_str(cell).ok()).filter(|it| !it.is_f64());
+    value.ok_or_else(|| {
+        format!("`{field}` is {}; write true, false, a whole number or other JSON", shown(cell))
+    })
+}
+
+fn names_in(line: &str, delimiter: Delimiter) -> Vec<String> {
+    delimiter.cells(line).unwrap_or_default().iter().map(|cell| cell.text.trim().to_owned()).collect()
+}
+
+fn is_named(column: &str, name: &str) -> bool {
+    column.to_lowercase() == name.trim().to_lowercase()
+}
