@@ -37,7 +37,9 @@ def apply(folder, diff):
 
 
 # A busy machine may miss a block's budget, so `load` hands its report to the test to judge.
+# For the same reason, `upgrade run` rehearses with long blocks.
 KEEP_LOAD_REPORT = """stepwise() {
+    if [ "$1 ${2-}" = "upgrade run" ]; then set -- "$@" --block-time 30s; fi
     if [ "$1" = load ]; then command stepwise --json "$@" >load.json || [ $? = 3 ]; else command stepwise "$@"; fi
 }
 """

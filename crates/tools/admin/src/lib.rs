@@ -15,6 +15,7 @@ pub mod may_stop;
 pub mod processes;
 pub mod ready;
 pub mod recovery;
+pub mod runbook;
 pub mod seeding;
 pub mod snapshot;
 pub mod upgrade;

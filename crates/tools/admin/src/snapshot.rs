@@ -8,13 +8,38 @@ use std::{
     sync::Arc,
 };
 use stepwise_chain::{Data, Disks, Error, HistoryArchive, Peers, Snapshot, Source, Storage};
-use stepwise_client::Client;
+use stepwise_client::{Client, Nodes, served_genesis};
 use stepwise_engine::Runtimes;
 use stepwise_home::Home;
 use stepwise_host::Host;
 use stepwise_offline::Meter;
 use stepwise_state::{Disk, OsDisk};
 use stepwise_types::{Genesis, Hash, Height};
+
+/// Saves the state that `clients` serve in `out`, or goes on with that. It fetches only what `base` lacks. Without a
+/// `chain_id`, all that answer must agree on one.
+pub async fn save(
+    (nodes, clients): (&Nodes, &[Client]),
+    (chain_id, checkpoint): (Option<Hash>, Option<Hash>),
+    base: Option<&Path>,
+    out: &Path,
+) -> Result<Snapshot> {
+    let genesis = served_genesis(nodes, chain_id).await?;
+    let peers = agreeing_peers(&genesis, checkpoint, clients).await?;
+    if chain_id.is_none() {
+        peers.agree_on_chain().await.context("give --chain-id from your own records")?;
+    }
+    if let Some(base) = base {
+        let base = Snapshot::open(base, Runtimes::default())?;
+        base.check_restores(&genesis)?;
+        let _meter = Meter::copying(base.store().disk_bytes(), vec![out.to_owned()]);
+        base.lend_to(out)?;
+    }
+    let meter = Meter::of_bytes("downloading", 0);
+    let progress = |transfer| meter.follow(transfer);
+    let attempt = async || peers.save(out, Runtimes::default(), &progress).await;
+    Ok(persevere(attempt).await?)
+}
 
 /// The named nodes as peers that know every change of validators which any of them shows. It fails if they show
 /// different histories, since nothing in the genesis document says which is the chain's, or one without the `checkpoint`.

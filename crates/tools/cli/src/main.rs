@@ -87,7 +87,7 @@ fn run() -> ExitCode {
     // A store keeps its segments open, and a validator has a socket for each peer. If the limit
     // cannot be raised, running out of files is reported where it happens.
     let _ = rlimit::increase_nofile_limit(u64::MAX);
-    let output = Output { json: cli.json };
+    let output = Output::new(cli.json);
     let result = match cli.command {
         Command::Devnet(command) => block_on(devnet::run(command, output)),
         Command::Node(command) => node::run(*command, output),

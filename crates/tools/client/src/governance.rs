@@ -13,7 +13,7 @@ pub use drafting::{Plan, Wish, check_safe_protocol, draft, plan};
 pub use proposing::{Target, propose};
 pub use readiness::{check_ready, readiness};
 pub use stepwise_types::api::Proposal;
-pub use views::{parked, present, view};
+pub use views::{parked, present, view, view_from};
 
 use crate::{Client, Error, Nodes};
 use pursuit::{Finding, pursue};
@@ -75,6 +75,11 @@ pub async fn submit(nodes: &Nodes, approvals: &[Approval]) -> Result<Tally, Fail
         [first, rest @ ..] if rest.iter().all(|other| other.motion == first.motion) => &first.motion,
         _ => return Err(Failure::RuledOut("the approvals must be for exactly one motion".to_owned())),
     };
+    tally(nodes, motion, approvals).await
+}
+
+/// The same for a motion of which there may be no approvals at hand. It then says where the motion stands.
+pub async fn tally(nodes: &Nodes, motion: &Motion, approvals: &[Approval]) -> Result<Tally, Failure> {
     let approvers = |chain: &Governance| {
         let open = chain.motions.iter().find(|open| open.motion == *motion);
         open.map(|open| open.approved_by.clone()).unwrap_or_default()
@@ -156,7 +161,7 @@ pub async fn await_verdict(
     let is_open = |it: &PendingUpgrade| it.stage < Stage::Ready && is_awaited(it);
     let mut chain = view(&nodes.renewed()).await?;
     while chain.pending.as_ref().is_some_and(is_open) {
-        chain = views::view_from(&nodes.renewed(), chain.height.saturating_add(1)).await?;
+        chain = view_from(&nodes.renewed(), chain.height.saturating_add(1)).await?;
     }
     let judge = |chain: &Governance| match &chain.pending {
         Some(it) if is_open(it) => {

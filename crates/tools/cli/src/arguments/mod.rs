@@ -11,7 +11,7 @@ use clap::builder::RangedU64ValueParser;
 use std::time::Duration;
 use stepwise_types::governance::Ceiling;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[group(skip)]
 pub struct CeilingOptions {
     /// The most items that the sweep may pass in one block. In a fold, a small account counts as one with its entries

@@ -10,7 +10,7 @@ const READ_ATTEMPT: Duration = Duration::from_secs(5);
 const READ_PATIENCE: Duration = Duration::from_secs(15);
 const WRITE_PATIENCE: Duration = Duration::from_secs(120);
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct NodeUrls {
     /// A node's URL. Of several, more than a third must agree, and both of two
     #[arg(
@@ -35,10 +35,10 @@ impl NodeUrls {
     }
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Connection {
     #[command(flatten)]
-    nodes: NodeUrls,
+    pub nodes: NodeUrls,
     /// How long to keep trying [default: 15s for a read, 2m to wait for a block]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     timeout: Option<Duration>,

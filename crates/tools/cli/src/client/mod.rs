@@ -8,6 +8,7 @@ mod proof;
 mod read;
 mod recover;
 mod roster;
+mod runbook;
 mod statement;
 mod transaction;
 mod upgrade;

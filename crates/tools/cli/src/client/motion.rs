@@ -26,6 +26,11 @@ use stepwise_types::{
 };
 use stepwise_vm::Manifest;
 
+const VALID_BLOCKS: u64 = 14_400;
+
+/// What an offline signer accepts for a module that the chain has run before.
+const ROLLBACK: &str = "rollback";
+
 pub fn read_proposal(path: &Path) -> anyhow::Result<Proposal> {
     read_json(path, "a proposal")
 }
@@ -49,7 +54,7 @@ pub struct Draft {
     #[arg(long, visible_alias = "keys", value_name = "PATH")]
     key: Option<PathBuf>,
     /// Approvals count for at least this many blocks
-    #[arg(long, value_name = "BLOCKS", default_value_t = 14_400, value_parser = positive())]
+    #[arg(long, value_name = "BLOCKS", default_value_t = VALID_BLOCKS, value_parser = positive())]
     valid_for: u64,
     /// Sign without asking
     #[arg(long, short)]
@@ -65,6 +70,19 @@ pub struct Draft {
 }
 
 impl Draft {
+    /// A draft that nobody signs yet.
+    pub fn to_file(out: PathBuf, connection: Connection) -> Self {
+        Self {
+            out: Some(out),
+            key: None,
+            valid_for: VALID_BLOCKS,
+            yes: false,
+            connection,
+            module: None,
+            replaced: None,
+        }
+    }
+
     /// Reads the chain, and proposes the action that `choose` makes of it.
     pub async fn run(
         self,
@@ -97,12 +115,14 @@ impl Draft {
         proposal.replaces = self.replaced.filter(|_| proposal.replaced().is_none());
         if let Some(path) = &self.out {
             write_json(path, &proposal)?;
-            eprintln!(
-                "wrote {}; {} of {} operators must approve it",
-                path.display(),
-                chain.threshold,
-                chain.operators.len()
-            );
+            if !output.is_step {
+                eprintln!(
+                    "wrote {}; {} of {} operators must approve it",
+                    path.display(),
+                    chain.threshold,
+                    chain.operators.len()
+                );
+            }
         }
         match &self.key {
             Some(key) => {
@@ -213,10 +233,10 @@ pub fn read_module(path: &Path) -> anyhow::Result<Report> {
 pub struct Check {
     /// The module that it replaces [default: the one that the node runs]
     #[arg(long, value_name = "FILE", requires = "code")]
-    against: Option<PathBuf>,
+    pub against: Option<PathBuf>,
     /// Go on in spite of this kind of problem, as in `runtime check`. It may be repeated
     #[arg(long, value_name = "KIND", requires = "code")]
-    accept: Vec<String>,
+    pub accept: Vec<String>,
 }
 
 impl Check {
@@ -242,14 +262,26 @@ impl Check {
         if opens_way_back {
             new.way_back_holds()?;
         }
-        let may_differ = terms.skip_trial || chain.is_some_and(|it| is_rollback(it, new.code_hash));
+        // Only the chain knows its past modules, so an offline signer has to say it.
+        let keeps_layout =
+            old.and_then(|it| stepwise_author::check(it).ok()).is_some_and(|it| it.layout == terms.layout);
+        let may_be_rollback = chain.is_none() && keeps_layout;
+        let may_differ = terms.skip_trial
+            || chain.is_some_and(|it| is_rollback(it, new.code_hash))
+            || may_be_rollback && self.accept.iter().any(|kind| kind == ROLLBACK);
         let verdict = if may_differ { new.examples_hold() } else { new.examples_hold().and(new.verdict()) };
-        verdict.map_err(|why| Refused(format!("`runtime check` fails, so nothing was signed: {why}")))
+        let hint = match may_be_rollback && new.examples_hold().is_ok() {
+            true => format!(
+                ". If your records show that the chain ran exactly this module before, give --accept {ROLLBACK}"
+            ),
+            false => String::new(),
+        };
+        verdict.map_err(|why| Refused(format!("`runtime check` fails, so nothing was signed: {why}{hint}")))
     }
 }
 
 /// Shows what is being signed and, at a terminal, asks first.
-fn sign(
+pub fn sign(
     proposal: &Proposal,
     chain: Option<&Governance>,
     key: &Path,

@@ -4,6 +4,7 @@ use super::{
     hold::{Calls, Hold},
     motion::{self, Approve, Draft},
     roster::Roster,
+    runbook::Runbook,
 };
 use crate::{
     arguments::{CeilingOptions, Connection, duration},
@@ -26,6 +27,8 @@ use stepwise_types::{
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Carry out an upgrade, from the first snapshot to the audit. Run it again to go on where it stopped
+    Run(Box<Runbook>),
     /// Draft a motion to run new code from a height
     Propose(Propose),
     /// Draft a motion to undo the provisional upgrade from a height. Every payment stands
@@ -164,6 +167,7 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
             serde_json::from_str::<serde_json::Value>(&call).context("the call is not JSON")?;
             return draft.wish(output, |_| Ok(Wish::once(Action::Call(call.clone()), again_after))).await;
         }
+        Command::Run(runbook) => return runbook.run(output).await,
         Command::Propose(propose) => return propose.run(output).await,
         Command::Return(back) => return back.run(output).await,
         Command::Confirm(draft) => return draft.run(output, confirmation).await,
@@ -238,26 +242,26 @@ impl ChangeProtocol {
 pub struct Propose {
     /// The module. Its hash and layout go into the motion
     #[arg(long, value_name = "FILE")]
-    code: PathBuf,
+    pub code: PathBuf,
     #[command(flatten)]
-    check: motion::Check,
+    pub check: motion::Check,
     /// The first block that runs it: a height, or +N for N blocks from now
     #[arg(long)]
-    height: Target,
+    pub height: Target,
     #[command(flatten)]
-    ceiling: CeilingOptions,
+    pub ceiling: CeilingOptions,
     /// Keep a way back until `upgrade confirm`. The module must change the layout, and have an inverse
     #[arg(long)]
-    provisional: bool,
+    pub provisional: bool,
     /// Go on even if the module differs from the old one in ways that it does not declare, or fails on real items
     #[arg(long)]
-    unsafe_skip_trial: bool,
+    pub unsafe_skip_trial: bool,
     #[command(flatten)]
-    draft: Draft,
+    pub draft: Draft,
 }
 
 impl Propose {
-    async fn run(mut self, output: Output) -> anyhow::Result<()> {
+    pub async fn run(mut self, output: Output) -> anyhow::Result<()> {
         let mut module = motion::read_module(&self.code)?;
         let nodes = self.draft.connection.for_reading()?;
         let chain = governance::view(&nodes).await?;

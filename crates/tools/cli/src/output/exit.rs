@@ -27,6 +27,11 @@ pub fn code(error: &anyhow::Error) -> u8 {
     }
 }
 
+/// Whether the same command may work later.
+pub fn is_retryable(error: &anyhow::Error) -> bool {
+    code(error) == RETRYABLE
+}
+
 /// The request to a node that failed, if that is what happened.
 pub fn request(error: &anyhow::Error) -> Option<&stepwise_client::Error> {
     match error.downcast_ref() {

@@ -5,7 +5,7 @@ pub mod postings;
 pub mod status;
 pub mod text;
 
-pub use exit::Exit;
+pub use exit::{Exit, is_retryable};
 
 use serde::Serialize;
 use serde_json::json;
@@ -28,11 +28,23 @@ pub fn note(line: impl Display) {
 #[derive(Clone, Copy)]
 pub struct Output {
     pub json: bool,
+    pub is_step: bool,
 }
 
 impl Output {
+    /// For a command that runs as a step of another. Its result is only progress.
+    pub const STEP: Self = Self { json: false, is_step: true };
+
+    pub fn new(json: bool) -> Self {
+        Self { json, is_step: false }
+    }
+
     /// Prints a command's result: `value` as JSON, or `text` for a person.
     pub fn print(self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
+        if self.is_step {
+            note(text);
+            return Ok(());
+        }
         PRINTED.store(true, Ordering::Relaxed);
         let mut stdout = io::stdout().lock();
         if self.json {

@@ -2,15 +2,12 @@
 
 use super::status::Summary;
 use crate::{
-    arguments::{Checkpoint, NodeUrls, Trust, Trusted, served_genesis},
+    arguments::{Checkpoint, NodeUrls, Trust, Trusted},
     output::Output,
 };
-use anyhow::Context;
 use serde::Serialize;
 use std::path::PathBuf;
-use stepwise_admin::snapshot::{agreeing_peers, persevere};
-use stepwise_engine::Runtimes;
-use stepwise_offline::Meter;
+use stepwise_admin::snapshot::save;
 
 #[derive(clap::Args)]
 #[command(
@@ -41,22 +38,10 @@ struct Saved {
 impl Save {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let (chain_id, trusted) = self.trust.expected()?;
-        let genesis = served_genesis(&self.nodes.for_reading(None)?, chain_id).await?;
-        let peers = agreeing_peers(&genesis, self.known.checkpoint, &self.nodes.clients).await?;
-        if chain_id.is_none() {
-            peers.agree_on_chain().await.context("give --chain-id from your own records")?;
-        }
-        if let Some(base) = &self.base {
-            let base = stepwise_chain::Snapshot::open(base, Runtimes::default())?;
-            base.check_restores(&genesis)?;
-            let _meter = Meter::copying(base.store().disk_bytes(), vec![self.out.clone()]);
-            base.lend_to(&self.out)?;
-        }
-        let meter = Meter::of_bytes("downloading", 0);
-        let progress = |transfer| meter.follow(transfer);
-        let attempt = async || peers.save(&self.out, Runtimes::default(), &progress).await;
-        let saved = Saved { summary: Summary::of(&persevere(attempt).await?), trusted };
-        drop(meter);
+        let nodes = self.nodes.for_reading(None)?;
+        let trust = (chain_id, self.known.checkpoint);
+        let snapshot = save((&nodes, &self.nodes.clients), trust, self.base.as_deref(), &self.out).await?;
+        let saved = Saved { summary: Summary::of(&snapshot), trusted };
         output.print(&saved, format_args!("{}\ntrusted      {}", saved.summary, trusted.describe()))
     }
 }

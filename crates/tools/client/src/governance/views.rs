@@ -16,7 +16,7 @@ pub async fn view(nodes: &Nodes) -> Result<Governance, Error> {
 }
 
 /// The same, of this block or a later one.
-pub(super) async fn view_from(nodes: &Nodes, height: Height) -> Result<Governance, Error> {
+pub async fn view_from(nodes: &Nodes, height: Height) -> Result<Governance, Error> {
     witnessed(nodes, async |client| own_view(nodes, &client, height).await, shared).await
 }
 
