@@ -19,6 +19,7 @@ Every file is replaced whole, and a step is noted only after its files are. The 
 ## Choices
 
 - **No-go comes early.** A quorum starts the upgrade whatever this command thinks. So with too few ready it stops while a quarter of the time for cancelling is left, and on an objection at once. It never cancels by itself, since it holds no keys.
+- **A caution is noted, and not waited out.** The first version waited, so an idle chain, whose shadow run compares no calls, put off its backup for three quarters of the notice. It now waits only for a margin above the quorum.
 - **A late run says so.** If it comes back after the lock height or after H, it goes on to the audit, and the report has `NOT DECIDED` or `SKIPPED` for the steps that it missed.
 - **Provisional stays an option,** as in `upgrade propose`, since a provisional upgrade refuses the calls that its old layout cannot hold.
 - **`calibrate` and `node ready` are no steps.** The rehearsal times the machine on the real work, and each validator reports its readiness on chain.

@@ -20,6 +20,8 @@ The same rule settles fields that a module exports and does not import. They are
 
 The fixed import stays for files without `--code` or `--map`. It knows which cell is a memo and which an amount, and so accepts ragged files that the general one must refuse. Both share the cutting of cells, the sorter, the marks of exports and the doubts about escapes. On `marrow-v1` they give the same root.
 
+One run on two busy cores of a 2.8 GHz Xeon, with the tools built at optimization level 1, took a mapped sheet of a million accounts in two currencies in 9.4 s, and both totals matched the generator's.
+
 A wrong guess: that importing an export of `marrow-v3` or `marrow-v4` would give the migrated ledger's root. With 3,000 accounts it did for v1 and v2, and not after the fold, since a stored account records how often it was folded. The test compares rows, totals and the root of the registers instead.
 
 The map is a file and not options, since it lists every owner and auditors will want it. The decimal mark is stated and never detected: `19.811` is valid under both.
@@ -39,4 +41,4 @@ The tools play the running module's traffic and not the new one's, since that is
 
 ## Left open
 
-Settings cannot be imported, since the ABI's `import` gives none. So the blank ledger records no supply, and money that is issued during a migration needs `verify --expect-change`. Typical traffic has no call that depends on an earlier one.
+The blank project still vendors 8,558 lines, which are the SDK and its checks. Settings cannot be imported, since the ABI's `import` gives none. So the blank ledger records no supply, and money that is issued during a migration needs `verify --expect-change`. Typical traffic has no call that depends on an earlier one.
