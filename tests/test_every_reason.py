@@ -33,7 +33,7 @@ WHILE_PROVISIONAL = """
 OF_MOTIONS = """
     NoMigration NothingPending LightBlock UnusableMember ManyKeys Pending OlderLayout ShortNotice ChangePending
     OlderProtocol BadBlockTime SameBlockTime CutsNotice NotOnRoster SmallRoster NoCorrection LayoutPending
-    NotProvisional SameLayout NotHeld AllHeld TooManyHolds NoCode OtherReplaced
+    NotProvisional SameLayout NotHeld AllHeld TooManyHolds NoCode OtherReplaced BadCapacity
 """
 OF_CORRECTIONS = "OtherCode CorrectionOpen CorrectionHeld"
 # These park an item or mark a report, and fail no call or motion.
@@ -152,6 +152,7 @@ def test_motions_that_cannot_be_carried_out(tmp_path):
             *[upgrade(layout=0), upgrade(height=1), upgrade(layout=1, mode="provisional")],
             *[block_time(1), block_time(200), roster(remove_operators=net.members[:1])],
             roster(remove_operators=genesis["operators"][1:]),
+            {"capacity": {"capacity": 0, "height": FAR}},
         )
         for passed, refused in [
             (upgrade(), [upgrade(), block_time(100), correct(1)]),

@@ -19,6 +19,7 @@ STATUS_FACTS = {
     "provisional": "enactment_height old_code_hash old_layout closes_at_height",
     "protocol_change": "to height lock_height ending",
     "block_time_change": "to height lock_height ending",
+    "capacity_change": "to height lock_height ending",
     "roster_change": "height lock_height ending",
 }
 

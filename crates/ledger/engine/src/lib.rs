@@ -41,6 +41,7 @@ pub use calls::{Bodies, CALLS_PER_THREAD, RecordName, Traced};
 pub use draft::{Applied, Draft, Proposal, Unbuilt, WriteLimit};
 pub use error::{ApplyError, Fault, MessageError, QueryError, Rejection};
 pub use governance::ballots::{Ballots, OpenMotion};
+pub use governance::capacity::Capacity;
 pub use governance::correction::authorized_corrections;
 pub use governance::holds::Holds;
 pub use governance::keyring::{Keyring, SigningKeys};

@@ -23,6 +23,7 @@ const SUBJECTS: &[u8] = b"subjects";
 const MOTIONS: &[u8] = b"motions/";
 const PROTOCOL: &[u8] = b"protocol";
 const TIMING: &[u8] = b"timing";
+const CAPACITY: &[u8] = b"capacity";
 const OUTCOME: &[u8] = b"transaction/";
 const PAYMENT: &[u8] = b"payment/";
 const GENESIS: &[u8] = b"genesis/";
@@ -110,6 +111,7 @@ impl Changes {
         self.0.insert(SYSTEM.to_vec(), Some(record));
         self.unless_default(PROTOCOL, &system.protocols);
         self.unless_default(TIMING, &system.timing);
+        self.unless_default(CAPACITY, &system.capacity);
         self.unless_default(SUBJECTS, &system.ballots.subjects);
         self.unless_default(SINCE_V2, &system.v2);
         self.unless_default(CORRECTION_FOLLOWS, &system.correction_follows);
@@ -277,6 +279,7 @@ pub(crate) fn system(tree: &Tree, genesis: &Genesis) -> Result<System, Fault> {
     let (protocols, mut system) = (protocols(tree)?, system_for_queries(tree)?);
     (system.protocols, system.v2) = (protocols, record(tree, SINCE_V2)?.unwrap_or_default());
     system.timing = record(tree, TIMING)?.unwrap_or_default();
+    system.capacity = record(tree, CAPACITY)?.unwrap_or_default();
     system.correction_follows = record(tree, CORRECTION_FOLLOWS)?.flatten();
     system.writes_listed_from = record(tree, WRITES_LISTED_FROM)?.flatten();
     if let Some(migration) = system.open_migration_mut() {

@@ -62,6 +62,7 @@ impl State {
             migration: None,
             protocols: Default::default(),
             timing: Default::default(),
+            capacity: Default::default(),
             v2: Default::default(),
             v4: Default::default(),
             ownership: Default::default(),

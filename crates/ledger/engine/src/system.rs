@@ -1,7 +1,8 @@
 //! The part of system state that every block reads, and the life of an upgrade in it.
 
 use crate::{
-    Ballots, Cursor, Holds, Jobs, Keyring, Migration, Ownership, Reports, Scheduled, Timing, WayBack,
+    Ballots, Capacity, Cursor, Holds, Jobs, Keyring, Migration, Ownership, Reports, Scheduled, Timing,
+    WayBack,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
@@ -35,6 +36,9 @@ pub struct System {
     /// The block time. Its record is absent until a motion authorizes a change.
     #[borsh(skip)]
     pub timing: Timing,
+    /// The capacity. Its record is absent until a motion authorizes a change.
+    #[borsh(skip)]
+    pub capacity: Capacity,
     /// What only protocol 2 has. Its record is absent while every field has its default.
     #[borsh(skip)]
     pub v2: SinceV2,
@@ -198,6 +202,7 @@ impl System {
             (ChangeKind::Upgrade, self.pending.as_ref().map(|it| (it.sequence, it.deadline))),
             (ChangeKind::Protocol, self.protocols.pending().map(|it| (it.sequence, it.deadline))),
             (ChangeKind::BlockTime, self.timing.pending().map(|it| (it.sequence, it.deadline))),
+            (ChangeKind::Capacity, self.capacity.pending().map(|it| (it.sequence, it.deadline))),
             (ChangeKind::Roster, self.pending_roster().map(|it| (it.sequence, it.deadline))),
         ];
         kinds.into_iter().filter_map(|(change, pending)| {
@@ -227,7 +232,9 @@ impl System {
     pub(crate) fn scheduled_mut(&mut self, sequence: u64) -> Option<(&mut Reports, &mut Option<Ending>)> {
         let protocol = self.protocols.change.as_mut().and_then(|change| change.pending_as(sequence));
         let timing = self.timing.change.as_mut().and_then(|change| change.pending_as(sequence));
-        protocol.or(timing).or(self.v2.roster_change.as_mut().and_then(|change| change.pending_as(sequence)))
+        let capacity = self.capacity.change.as_mut().and_then(|change| change.pending_as(sequence));
+        let roster = self.v2.roster_change.as_mut().and_then(|change| change.pending_as(sequence));
+        protocol.or(timing).or(capacity).or(roster)
     }
 
     fn start_epoch(&mut self, epoch: Arc<Epoch>) {
@@ -239,6 +246,7 @@ impl System {
         self.pending.iter_mut().for_each(|pending| pending.reports.keep(&epoch));
         self.protocols.pending_mut().into_iter().for_each(|change| change.reports.keep(&epoch));
         self.timing.pending_mut().into_iter().for_each(|change| change.reports.keep(&epoch));
+        self.capacity.pending_mut().into_iter().for_each(|change| change.reports.keep(&epoch));
         self.v2.roster_change.iter_mut().for_each(|change| change.ending = Some(Ending::Enacted));
         (self.v2.epoch, self.epoch) = (epoch.number, epoch);
     }
@@ -264,10 +272,11 @@ impl System {
         Ok(())
     }
 
-    /// Starts block `height`: a pending block time, epoch, protocol and code take over if this is their height.
+    /// Starts block `height`: a pending block time, capacity, epoch, protocol and code take over if this is their height.
     /// The ledger has `items` items.
     pub(crate) fn enact(&mut self, founded: &Params, height: Height, items: u64) -> Result<(), Unsupported> {
         self.enact_timing(founded, height);
+        self.enact_capacity(founded, height);
         if let Some(epoch) = self.next_epoch.take_if(|epoch| epoch.first_height == height) {
             self.start_epoch(epoch);
         }
@@ -351,6 +360,9 @@ impl System {
             change.ending = change.reports.shortfall(validators).map(lapse);
         }
         if let Some(change) = self.timing.pending_mut().filter(|change| change.deadline == height) {
+            change.ending = change.reports.shortfall(validators).map(lapse);
+        }
+        if let Some(change) = self.capacity.pending_mut().filter(|change| change.deadline == height) {
             change.ending = change.reports.shortfall(validators).map(lapse);
         }
         let Some(pending) = self.pending.as_ref().filter(|pending| pending.deadline == height) else {

@@ -129,7 +129,7 @@ pub struct Params {
     pub block_time_ms: u64,
     /// The wall time that a validator may spend on one block.
     pub budget_ms: u64,
-    /// The first limit on a block's weight. A unit is about a nanosecond of one core.
+    /// The first limit on a block's weight. A standard transfer weighs 100,000.
     pub block_weight: u64,
     /// The weight of one sweep step.
     pub step_weight: u64,
@@ -216,10 +216,7 @@ impl Params {
             block_time_ms,
             budget_ms,
             block_weight: budget_ns * cores,
-            // A step then takes about a hundredth of the budget, and a sixth if it is 20 times too slow.
-            // Short blocks have those of 6 s blocks, or as near as they can.
-            step_weight: (budget_ns * cores / 128)
-                .max((2_000_000_000 * cores / 128).min(budget_ns * cores / crate::block_time::FEWEST_STEPS)),
+            step_weight: crate::capacity::step_weight(budget_ns * cores, 2_000_000_000 * cores),
             notice_blocks: 5,
             repair_notice_blocks: 3,
             lead_blocks: 2,

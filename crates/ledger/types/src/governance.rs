@@ -1,5 +1,6 @@
 //! What operators and validators send to change the rules.
 
+use crate::capacity::CapacityChange;
 use crate::correction::{Correction, CorrectionCall};
 use crate::{
     BlockTimeChange, Hash, Height, KeyChange, MemberKeys, Protocol, PublicKey, RosterChange, Rules,
@@ -108,6 +109,8 @@ pub enum Action {
     /// Has the state list the records that calls write, so that a correction needs no hold. The list ends with that
     /// correction, with a stop before its first call, or with the layout.
     BeginCorrection,
+    /// Sizes blocks for so many standard transfers a second.
+    Capacity(CapacityChange),
 }
 
 /// What operators can authorize for a height. One of each can be pending.
@@ -136,6 +139,8 @@ pub enum ChangeKind {
     /// A new block time.
     #[serde(alias = "block-time")]
     BlockTime,
+    /// A new capacity.
+    Capacity,
 }
 
 /// Names one authorized change.
@@ -163,7 +168,7 @@ pub enum Subject {
     Sweep,
     /// The sweep's ceiling.
     Ceiling,
-    /// The block weight.
+    /// The block weight, and so the capacity.
     BlockWeight,
     /// The calls that are held.
     Holds,
@@ -207,7 +212,7 @@ impl Action {
             Self::Withdraw(target) => Subject::Withdrawal(target.change),
             Self::Pause | Self::Resume => Subject::Sweep,
             Self::Pace(_) => Subject::Ceiling,
-            Self::BlockWeight(_) => Subject::BlockWeight,
+            Self::BlockWeight(_) | Self::Capacity(_) => Subject::BlockWeight,
             Self::BeginCorrection | Self::Correct(_) | Self::StopCorrection => Subject::Correction,
             Self::Hold(_) | Self::Lift(_) => Subject::Holds,
             Self::AddMembers(_) | Self::RemoveMembers(_) | Self::Call(_) => {
@@ -287,6 +292,7 @@ impl Action {
             Self::Upgrade(Upgrade { height, .. })
             | Self::Roster(RosterChange { height, .. })
             | Self::BlockTime(BlockTimeChange { height, .. })
+            | Self::Capacity(CapacityChange { height, .. })
             | Self::Protocol(ProtocolChange { height, .. }) => Some(*height),
             _ => None,
         }

@@ -64,6 +64,9 @@ impl Action {
             Self::BlockTime(terms) => {
                 format!("make a block every {} ms from height {}", terms.block_time_ms, terms.height)
             }
+            Self::Capacity(terms) => {
+                format!("size blocks for {} transfers a second from height {}", terms.capacity, terms.height)
+            }
             Self::Hold(None) => "hold all calls".to_owned(),
             Self::Hold(Some(kind)) => format!("hold the calls of kind {kind}"),
             Self::Lift(None) => "lift every hold on calls".to_owned(),
@@ -110,6 +113,7 @@ impl fmt::Display for Authorization {
             ChangeKind::Upgrade => "upgrade",
             ChangeKind::Protocol => "change of protocol",
             ChangeKind::BlockTime => "change of block time",
+            ChangeKind::Capacity => "change of capacity",
             ChangeKind::Roster => "change of roster",
         };
         write!(formatter, "the {change} that decision {} authorized", self.decision)

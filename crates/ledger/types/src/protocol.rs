@@ -128,6 +128,8 @@ pub struct Rules {
     pub lists_writes_in_correction: bool,
     /// Validators sign a nonce under their marks, so a node that catches up takes no upstream node's word for that.
     pub attests_terms: bool,
+    /// A motion can change the capacity from a height.
+    pub changes_capacity: bool,
 }
 
 impl Rules {
@@ -201,6 +203,7 @@ const PROTOCOL_1: Rules = Rules {
     links_headers: false,
     lists_writes_in_correction: false,
     attests_terms: false,
+    changes_capacity: false,
 };
 
 /// Released with 0.5.0.
@@ -293,6 +296,7 @@ const PROTOCOL_6: Rules = Rules {
     links_headers: true,
     lists_writes_in_correction: true,
     attests_terms: true,
+    changes_capacity: true,
     ..PROTOCOL_5
 };
 

@@ -42,6 +42,7 @@ reasons! {
     OlderProtocol = "protocol {} is not newer than the current {}",
     BadBlockTime = "the block time must be from {} to {} ms",
     SameBlockTime = "the block time is {} ms already",
+    BadCapacity = "with blocks of {} ms, the capacity must be from {} to {} transfers a second",
     CutsNotice = "shorter blocks would cut the notice of the change at height {}, so they must start after it",
     NotOnRoster = "{} is not on the roster",
     UnusableNewcomer = "validator {} has another's vote key, or too long an address",

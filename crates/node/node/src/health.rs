@@ -169,6 +169,8 @@ pub enum TransactionStatus {
 /// What another validator last said of itself, unchecked.
 #[derive(Clone, Copy, Debug)]
 pub struct PeerHealth {
+    /// The capacity that it says its machine carries.
+    pub carries: Option<u64>,
     /// The blocks by which it was behind this node.
     pub lag_blocks: Option<u64>,
     /// The newest protocol that its release has.
@@ -216,6 +218,8 @@ pub struct Health {
     pub unarchived_blocks: Option<u64>,
     /// The older blocks that are missing from that archive.
     pub archive_gap_blocks: Option<u64>,
+    /// The capacity that this machine carries, once its blocks have been busy enough to tell.
+    pub carries: Option<u64>,
     /// Blocks over the budget since the process started, apart from catching up.
     pub over_budget_blocks: u64,
 }

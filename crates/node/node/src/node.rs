@@ -133,6 +133,7 @@ impl Node {
             pool: pool.status(),
             disk_bytes: chain.data().map_or(0, Data::disk_bytes),
             free_bytes: env.free_bytes(),
+            carries: work.carries(),
             unarchived_blocks: chain.data().and_then(Data::unarchived_blocks),
             archive_gap_blocks: chain.data().and_then(Data::archive_gap_blocks),
             over_budget_blocks: work.over_budget_blocks(),
@@ -142,6 +143,7 @@ impl Node {
     /// What another validator last said of itself. Nobody is asked.
     pub fn peer(&self, peer: &PublicKey) -> PeerHealth {
         PeerHealth {
+            carries: self.0.protocols.carries(peer),
             lag_blocks: self.0.laggards.lag_of(peer),
             newest_protocol: self.0.protocols.newest_of(peer),
         }

@@ -1,9 +1,10 @@
 //! Which protocols the other validators' binaries have.
 //!
 //! A validator stops at a protocol that it lacks. So a motion for one is taken only once every validator's advert has it,
-//! and from then on the chain also raises itself to it. An advert also shows a release that is too old to vote beside this one.
+//! and from then on the chain also raises itself to it. An advert also shows a release that is too old to vote beside this one,
+//! and what its sender's machine carries.
 
-use crate::env::Env;
+use crate::{blocks::WorkLog, env::Env};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -27,6 +28,10 @@ const MAX_PROTOCOLS: usize = 64;
 /// Ends the advert of a validator that consents to no raise. Earlier releases take it for a protocol that they lack.
 const KEEPS_PROTOCOL: Protocol = Protocol { version: 0, fingerprint: Hash([0; 32]) };
 
+/// Starts the fingerprint of an advert's entry of version 0 whose other eight bytes are the capacity that its sender
+/// carries. Earlier releases take that for a protocol too.
+const CARRIES: &[u8; 24] = b"capacity that it carries";
+
 /// Leaders offer a raise once in so many blocks. A validator that shows its advert to only some of them then costs few views.
 const RAISE_BLOCKS: Height = 16;
 
@@ -40,14 +45,15 @@ const OLDEST_RELEASES_PROTOCOL: u32 = 5;
 /// Tells peers which protocols this binary has, and remembers what they say.
 pub struct Protocols {
     env: Arc<Env>,
+    work: Arc<WorkLog>,
     adverts: Mutex<Adverts>,
     /// Whether this validator consents to a raise.
     consents: AtomicBool,
 }
 
 impl Protocols {
-    pub fn new(env: Arc<Env>) -> Self {
-        Self { env, adverts: Mutex::default(), consents: AtomicBool::default() }
+    pub fn new(env: Arc<Env>, work: Arc<WorkLog>) -> Self {
+        Self { env, work, adverts: Mutex::default(), consents: AtomicBool::default() }
     }
 
     /// The raise with which this leader offers for the block after `parent`.
@@ -103,6 +109,14 @@ impl Protocols {
         self.adverts.lock().heard.get(peer)?.protocols.iter().map(|it| it.version).max()
     }
 
+    /// The capacity that a validator has lately said that its machine carries, or that this one's does.
+    pub fn carries(&self, validator: &PublicKey) -> Option<u64> {
+        match Some(*validator) == self.env.identity {
+            true => self.work.carries(),
+            false => self.adverts.lock().carries(validator),
+        }
+    }
+
     /// Takes a message from the governance link if it is an advert.
     pub fn hear(&self, peer: PublicKey, message: &[u8]) -> bool {
         let was_too_old = self.is_too_old(&peer);
@@ -130,8 +144,9 @@ impl Protocols {
             let connected = link.peers();
             let period = self.env.block_time() * (2 + connected.len() as u32 / 20);
             let due = self.adverts.lock().due(&connected, self.env.host.elapsed(), period);
+            let carries = self.work.carries();
             for peer in due {
-                link.send(peer, Adverts::own(keeps_protocol).into());
+                link.send(peer, Adverts::own(keeps_protocol, carries).into());
             }
             self.env.rest(self.env.block_time() / 4).await;
         }
@@ -159,8 +174,18 @@ struct Adverts {
 
 impl Adverts {
     /// This binary's advert.
-    fn own(keeps_protocol: bool) -> Vec<u8> {
-        encode(&(TAG, [Protocol::known(), keeps_protocol.then_some(KEEPS_PROTOCOL).as_slice()].concat()))
+    fn own(keeps_protocol: bool, carries: Option<u64>) -> Vec<u8> {
+        let carries = carries.map(|capacity| {
+            let bytes = [&CARRIES[..], &capacity.to_le_bytes()].concat();
+            Protocol { version: 0, fingerprint: Hash(bytes.try_into().expect("they are 32")) }
+        });
+        let keeps = keeps_protocol.then_some(KEEPS_PROTOCOL);
+        encode(&(TAG, [Protocol::known(), carries.as_slice(), keeps.as_slice()].concat()))
+    }
+
+    fn carries(&self, peer: &PublicKey) -> Option<u64> {
+        let mut entries = self.heard.get(peer)?.protocols.iter();
+        entries.find_map(|it| it.fingerprint.0.strip_prefix(CARRIES)?.try_into().ok()).map(u64::from_le_bytes)
     }
 
     /// Takes a message if it is an advert.
@@ -213,15 +238,25 @@ mod tests {
             &sixth,
         ]
         .concat();
-        assert_eq!(Adverts::own(false), [&[0xff; 4], b"\x06\0\0\0", &list[..]].concat());
-        assert_eq!(Adverts::own(true), [&[0xff; 4], b"\x07\0\0\0", &list[..], &[0; 36]].concat());
+        assert_eq!(Adverts::own(false, None), [&[0xff; 4], b"\x06\0\0\0", &list[..]].concat());
+        assert_eq!(Adverts::own(true, None), [&[0xff; 4], b"\x07\0\0\0", &list[..], &[0; 36]].concat());
+    }
+
+    #[test]
+    fn an_advert_tells_what_a_machine_carries_and_changes_no_consent() {
+        let (peer, mut adverts) = (PublicKey([1; 32]), Adverts::default());
+        for carries in [Some(0), Some(7_000), None] {
+            adverts.hear(peer, &Adverts::own(false, carries), Duration::ZERO);
+            assert_eq!(adverts.carries(&peer), carries);
+            assert!(adverts.has(&peer, Protocol::newest()) && !adverts.has(&peer, KEEPS_PROTOCOL));
+        }
     }
 
     #[test]
     fn a_peer_that_is_away_or_silent_does_not_count() {
         let (peer, seconds, mut adverts) = (PublicKey([1; 32]), Duration::from_secs, Adverts::default());
         assert!(!adverts.hear(peer, b"\x01\0\0\0", seconds(0)));
-        assert!(adverts.hear(peer, &Adverts::own(false), seconds(0)));
+        assert!(adverts.hear(peer, &Adverts::own(false, None), seconds(0)));
         assert!(!adverts.has(&peer, Protocol { fingerprint: Default::default(), ..Protocol::newest() }));
         for (connected, now, is_told, is_known) in [
             (&[peer][..], 1, true, true),
@@ -236,7 +271,7 @@ mod tests {
                 "{now}"
             );
         }
-        adverts.hear(peer, &Adverts::own(false), seconds(5));
+        adverts.hear(peer, &Adverts::own(false, None), seconds(5));
         adverts.due(&[peer], seconds(35), seconds(10));
         assert!(!adverts.has(&peer, Protocol::newest()));
     }

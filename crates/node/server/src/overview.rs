@@ -40,6 +40,7 @@ pub fn status(app: &App, state: &State) -> api::Status {
         budget_ms: params.budget_ms,
         work: app.node.latest_work().map(views::work),
         payments: Some(app.payments.latest()),
+        machines: machines(app, state, &node),
         migration: views::migration(app, state),
         upgrade: upgrade.map(|it| views::abridged(it, node.identity)),
         provisional: views::provisional(state),
@@ -56,6 +57,22 @@ pub fn status(app: &App, state: &State) -> api::Status {
     };
     status.node.notices = notices(&status.node, app.node.abstention(), Some((&status, &app.recent.blocks())));
     status
+}
+
+fn machines(app: &App, state: &State, node: &api::NodeStatus) -> Option<api::Machines> {
+    let carries = |key| if node.identity == Some(key) { node.carries } else { app.node.peer(&key).carries };
+    let keys = state.epoch().validators.iter().map(|it| it.identity);
+    let mut heard = Vec::from_iter(keys.filter_map(|key| Some((carries(key)?, key))));
+    heard.sort();
+    let (could_carry, capacity) = (heard.first()?.0, state.last_capacity());
+    let slow = heard.iter().take_while(|(carries, _)| *carries < capacity).take(views::LISTED_IN_STATUS);
+    let named = |&(carries, identity)| api::SlowMachine { identity, name: app.names.of(&identity), carries };
+    Some(api::Machines {
+        measured: heard.len(),
+        could_carry,
+        spare_capacity: could_carry.saturating_sub(capacity),
+        below_minimum: slow.map(named).collect(),
+    })
 }
 
 /// The node alone, for when it does not serve.
@@ -128,6 +145,7 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
         validators: health.epoch.validators.len(),
         peers: health.voters.len(),
         connected_peers: health.peers,
+        carries: health.carries,
         remotely_witnessed: health.remotely_witnessed,
         vouch_refusal: health.vouch_refusal,
         pool_transactions: health.pool_transactions,

@@ -42,6 +42,8 @@ struct ValidatorRow {
     trial: Option<TrialCoverage>,
     /// The sweep steps that it has converted ahead.
     staged_steps: Option<u32>,
+    /// The capacity that its machine carries, by its recent blocks.
+    carries: Option<u64>,
     /// The gravest thing that is wrong with it.
     problem: Option<ValidatorProblem>,
 }
@@ -75,6 +77,7 @@ pub fn table(app: &App) -> Validators {
     let staged = BTreeMap::from_iter(migration.iter().flat_map(|_| app.node.staging().staged));
     let limiter = migration.and_then(|it| limiter::of(app, it)?.validator);
     let changes = state.as_ref().map(pending_changes).unwrap_or_default();
+    let capacity = state.as_ref().map_or(0, State::last_capacity);
     let row = |identity: PublicKey| {
         let (is_this_node, peer) = (Some(identity) == health.identity, app.node.peer(&identity));
         let report = |&(change, reports)| {
@@ -96,9 +99,10 @@ pub fn table(app: &App) -> Validators {
             reports: changes.iter().map(report).collect(),
             trial: system.and_then(|it| app.node.trial_coverage(identity, it.pending.as_ref()?)),
             staged_steps: staged.get(&identity).copied(),
+            carries: if is_this_node { health.carries } else { peer.carries },
             problem: None,
         };
-        ValidatorRow { problem: row.problem(limiter == Some(identity)), ..row }
+        ValidatorRow { problem: row.problem(limiter == Some(identity), capacity), ..row }
     };
     let mut validators = Vec::from_iter(health.epoch.validators.iter().map(|it| row(it.identity)));
     validators.sort_by_key(|row| row.problem.as_ref().map_or(usize::MAX, |it| it.rank));
@@ -116,12 +120,13 @@ fn pending_changes(state: &State) -> Vec<(ChangeKind, &Reports)> {
         open(ChangeKind::Protocol, &system.protocols.change),
         open(ChangeKind::Roster, &system.v2.roster_change),
         open(ChangeKind::BlockTime, &system.timing.change),
+        open(ChangeKind::Capacity, &system.capacity.change),
     ];
     changes.into_iter().flatten().collect()
 }
 
 impl ValidatorRow {
-    fn problem(&self, limits_pace: bool) -> Option<ValidatorProblem> {
+    fn problem(&self, limits_pace: bool, capacity: u64) -> Option<ValidatorProblem> {
         let reported = |state| self.reports.iter().any(|it| it.state == state);
         let is_idle = self.voting == Some(false);
         let gravest_first = [
@@ -141,6 +146,11 @@ impl ValidatorRow {
                 self.trial.is_some_and(|it| it.findings > 0),
                 "Trial failed",
                 "Ask its operator for the findings, which `stepwise upgrade ready` lists there.",
+            ),
+            (
+                self.carries.is_some_and(|carries| carries < capacity),
+                "Machine too slow",
+                "Ask its operator for a faster one, or lower the capacity.",
             ),
             (
                 limits_pace,

@@ -134,6 +134,9 @@ pub fn rules(app: &App, state: &State, absent: &Absent) -> api::ProtocolStatus {
         unchecked_module: state.runtime().is_ok_and(|runtime| runtime.buckets().is_none()),
         block_time_change: (state.system().timing.change.as_ref())
             .map(|it| scheduled(app, it, &state.epoch().validators, absent)),
+        capacity: Some(state.last_capacity()),
+        capacity_change: (state.system().capacity.change.as_ref())
+            .map(|it| scheduled(app, it, &state.epoch().validators, absent)),
         protocol_change: protocols
             .change
             .as_ref()

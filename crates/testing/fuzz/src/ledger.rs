@@ -207,6 +207,7 @@ pub fn agendas() -> Vec<Vec<u8>> {
         Action::Upgrade(Upgrade { height: u64::MAX, layout: u16::MAX, ..CHAINS[0].terms("marrow-v2") }),
         Action::Pace(Ceiling { steps: Some(u32::MAX), items: Some(u64::MAX) }),
         Action::BlockWeight(u64::MAX),
+        Action::Capacity(stepwise_types::capacity::CapacityChange { capacity: 4, height: 20 }),
         Action::BlockTime(BlockTimeChange { block_time_ms: 600_000, height: u64::MAX }),
     ];
     let enact = |name, mode, later| {

@@ -10,7 +10,10 @@ use std::{
 };
 use stepwise_client::Client;
 use stepwise_home::{self as home, Config, Home, Site};
-use stepwise_types::{Genesis, Params, PublicKey};
+use stepwise_types::{
+    Genesis, Params, PublicKey,
+    capacity::{DEFAULT_CORES, minimum_machine},
+};
 use stepwise_witness::{Memory, note_new_key};
 
 /// What one party needs to found a whole network.
@@ -42,8 +45,11 @@ pub struct Terms {
     /// The least time between two blocks. The budget is a third of it
     #[arg(long, default_value = "6s", value_parser = humantime::parse_duration)]
     block_time: Duration,
-    /// The cores of the smallest validator, which set the limit on a block's weight
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=1024))]
+    /// The standard transfers a second that blocks hold. Every validator must run six times as many [default: 3333 for each of --cores]
+    #[arg(long, value_name = "R")]
+    capacity: Option<u64>,
+    /// The cores of the smallest validator, which set the capacity unless that is given
+    #[arg(long, default_value_t = DEFAULT_CORES, value_parser = clap::value_parser!(u64).range(1..=1024))]
     pub cores: u64,
     /// The least number of blocks from an upgrade's authorization to its enactment
     #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u64).range(5..))]
@@ -56,12 +62,16 @@ impl Terms {
         crate::upgrade::block_time_ms(self.block_time)?;
         // A repair is urgent, so its notice is short.
         let repair_notice_blocks = (self.notice_blocks / 2 + 1).min(20);
-        Ok(Params {
+        let params = Params {
             notice_blocks: self.notice_blocks,
             repair_notice_blocks,
             lead_blocks: (repair_notice_blocks / 2).max(2),
             ..Params::for_devnet(self.block_time, self.cores)
-        })
+        };
+        let params =
+            self.capacity.map_or(Ok(params), |it| params.with_capacity(it)).map_err(anyhow::Error::msg)?;
+        eprintln!("{}.", minimum_machine(params.capacity()));
+        Ok(params)
     }
 }
 

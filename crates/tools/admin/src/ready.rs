@@ -9,11 +9,12 @@ use stepwise_client::{Client, governance::nothing_pending, without_login};
 use stepwise_engine::room_to_migrate;
 use stepwise_home::Home;
 use stepwise_node::MIN_FREE_BYTES;
-use stepwise_offline::CalibrateOptions;
+use stepwise_offline::machine::{CalibrateOptions, calibrate, rough_capacity};
 use stepwise_state::{Range, Store};
 use stepwise_types::{
-    Hash, Height,
+    Hash, Height, Params,
     api::{Condition, Governance, Leave, NodeStatus, PendingUpgrade, Stage, Work},
+    capacity::{block_weight_for, capacity_of},
 };
 use stepwise_witness::Custody;
 
@@ -36,7 +37,7 @@ pub struct Expected {
     /// The height in the upgrade's notice, which must be the one on chain
     #[arg(long)]
     height: Option<Height>,
-    /// Also time this machine on the heaviest block. It takes every core for a while, and up to 2 GB of disk
+    /// Also time this machine on the dearest full blocks. It takes every core for a while, and up to 2 GB of disk
     #[arg(long)]
     calibrate: bool,
 }
@@ -97,7 +98,14 @@ impl Expected {
             ));
             checks.push(self.notice(&chain, params.block_time()));
             checks.extend(chain.pending.as_ref().and_then(|pending| trial(pending, &node)));
-            checks.extend(self.calibrate.then(|| speed(home, params.block_time(), chain.block_weight)));
+            let now = chain.rules.capacity.unwrap_or(capacity_of(chain.block_weight, params.block_time_ms));
+            let coming = chain.rules.capacity_change.as_ref().filter(|change| change.ending.is_none());
+            let capacity = coming.map_or(now, |change| change.to.capacity.max(now));
+            let (name, timed) = match self.calibrate {
+                true => ("speed", speed(home, &params, capacity)),
+                false => ("machine", machine(home, &node, capacity)),
+            };
+            checks.push(timed.unwrap_or_else(|error| check(name, false, format!("{error:#}"))));
         }
         Ok(node.condition)
     }
@@ -240,29 +248,37 @@ fn trial(pending: &PendingUpgrade, node: &NodeStatus) -> Option<Check> {
     Some(check("code", report.ready, detail))
 }
 
-/// Honest leaders keep the budget by the clock. A faulty one's heaviest block must still fit the slot.
-fn speed(home: &Home, block_time: Duration, block_weight: u64) -> Check {
-    let threads = NonZeroUsize::new(home.config().threads);
-    // The sweep has an allowance besides the block weight.
-    let quarters = stepwise_types::Protocol::newest().rules().map_or(0, |rules| rules.allowance_quarters);
-    let block_weight = block_weight.saturating_add((block_weight / 4).saturating_mul(quarters));
-    let calibrate = || {
-        let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
-        let options = CalibrateOptions {
-            threads,
-            snapshot: None,
-            budget: Some(block_time),
-            scratch: home.dir().to_owned(),
-        };
-        anyhow::Ok(stepwise_offline::calibrate(&options)?.block_weight.unwrap_or_default())
+/// Whether this is a minimum machine, by the node's own blocks. Until those were busy enough, it times a few small ones.
+fn machine(home: &Home, node: &NodeStatus, capacity: u64) -> anyhow::Result<Check> {
+    let (carried, least, source) = match node.carries {
+        Some(carried) => (carried, capacity, "by its recent blocks it carries about"),
+        // That is too rough to fail a machine unless a full block would pass the whole budget.
+        None => (
+            rough_capacity(home.dir())?,
+            capacity / 2,
+            "`--calibrate` measures it; by a short trial it carries at most",
+        ),
     };
-    match calibrate() {
-        Ok(weight) => {
-            let detail = format!("a weight of {weight} fits a slot here; a block may have {block_weight}");
-            check("speed", weight >= block_weight, detail)
-        }
-        Err(error) => check("speed", false, format!("{error:#}")),
-    }
+    let detail = format!("the chain's capacity is {capacity} transfers a second; {source} {carried}");
+    Ok(check("machine", carried >= least, detail))
+}
+
+/// Whether this machine runs the dearest full block in half the budget.
+fn speed(home: &Home, params: &Params, capacity: u64) -> anyhow::Result<Check> {
+    let threads = NonZeroUsize::new(home.config().threads);
+    let report = calibrate(&CalibrateOptions {
+        threads: threads.map_or_else(std::thread::available_parallelism, Ok)?,
+        snapshot: None,
+        budget: Some(params.budget()),
+        scratch: home.dir().to_owned(),
+        full_weight: Some(block_weight_for(capacity, params.block_time_ms)),
+    })?;
+    let mut detail = format!(
+        "the chain's capacity is {capacity} transfers a second, and this machine carries {}",
+        report.capacity
+    );
+    detail.extend(report.problems.iter().map(|problem| format!(": {problem}")));
+    Ok(check("speed", report.problems.is_empty(), detail))
 }
 
 #[cfg(test)]

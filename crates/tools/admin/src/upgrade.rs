@@ -11,6 +11,7 @@ use stepwise_engine::registers::misfit;
 use stepwise_types::{
     BlockTimeChange, Hash, Height, Protocol,
     api::{Governance, Proposal, Provisional, Stage, Status},
+    capacity::{self, CapacityChange},
     governance::{Action, Ceiling, Mode, Motion, ProtocolChange, Upgrade},
     limits::BLOCK_TIMES_MS,
     reason::{Reason, in_words},
@@ -246,6 +247,7 @@ pub fn change_block_time(chain: &Governance, time: Duration, target: Target) -> 
         chain.pending.as_ref().map(|it| it.terms.height),
         chain.rules.protocol_change.as_ref().filter(|it| it.ending.is_none()).map(|it| it.height),
         chain.roster_change.as_ref().filter(|it| it.ending.is_none()).map(|it| it.height),
+        chain.rules.capacity_change.as_ref().filter(|it| it.ending.is_none()).map(|it| it.height),
     ];
     if let (Wish::Exactly(action) | Wish::Ahead(action, _), Some(last)) =
         (&wish, pending.into_iter().flatten().max())
@@ -254,6 +256,18 @@ pub fn change_block_time(chain: &Governance, time: Duration, target: Target) -> 
         ensure!(is_harmless, in_words(Reason::CutsNotice.with(&[&last])));
     }
     Ok(wish)
+}
+
+/// The wish to change the capacity.
+pub fn change_capacity(chain: &Governance, capacity: u64, target: Target) -> Result<Wish> {
+    capacity::check(capacity, chain.block_time_ms).map_err(|reason| anyhow::Error::msg(in_words(reason)))?;
+    ensure!(
+        chain.rules.in_force().changes_capacity,
+        "protocol {} has no motion for the capacity: run `stepwise upgrade protocol` first, or `stepwise upgrade block-weight {}`",
+        chain.rules.protocol,
+        capacity::block_weight_for(capacity, chain.block_time_ms)
+    );
+    Ok(target.wish(chain, |height| Action::Capacity(CapacityChange { capacity, height })))
 }
 
 /// A block time that a network may have, in milliseconds.

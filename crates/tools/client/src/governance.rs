@@ -223,6 +223,7 @@ fn undoing_of(chain: &Governance, decision: &Decision) -> Option<&'static str> {
         Action::Upgrade(terms) => chain.code_hash == terms.code_hash,
         Action::Protocol(terms) => chain.rules.protocol >= terms.protocol.version,
         Action::BlockTime(terms) => chain.block_times.last() == Some(terms),
+        Action::Capacity(terms) => chain.rules.capacity == Some(terms.capacity),
         Action::Roster(terms) => {
             chain.epoch > 0
                 && terms.add_operators.iter().all(|key| chain.operators.contains(key))
@@ -241,7 +242,7 @@ fn undoing_of(chain: &Governance, decision: &Decision) -> Option<&'static str> {
             return Some("the pending upgrade sets another ceiling");
         }
         Action::BlockWeight(weight) if chain.block_weight != *weight => {
-            return Some("a change of the block time has set another weight since");
+            return Some("a change of the block time or the capacity has set another weight since");
         }
         _ => return None,
     };

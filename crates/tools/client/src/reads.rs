@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 const COVER: Duration = Duration::from_secs(2);
 
 /// What `/v1/status` says of the chain at its height, in any release and to any reader. The rest is the answering node's own view.
-const STATUS_FACTS: [(&str, &str); 8] = [
+const STATUS_FACTS: [(&str, &str); 9] = [
     (
         "",
         "chain_id time_ms state_root ledger_root code_hash layout block_time_ms budget_ms protocol void held_calls overdue",
@@ -35,6 +35,7 @@ const STATUS_FACTS: [(&str, &str); 8] = [
     ("/provisional", "enactment_height old_code_hash old_layout closes_at_height"),
     ("/protocol_change", "to height lock_height ending"),
     ("/block_time_change", "to height lock_height ending"),
+    ("/capacity_change", "to height lock_height ending"),
     ("/roster_change", "height lock_height ending"),
 ];
 

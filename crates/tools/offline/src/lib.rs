@@ -12,6 +12,7 @@ mod fixture;
 mod folder;
 mod genesis;
 mod ledger;
+pub mod machine;
 mod meter;
 mod migrate;
 mod rehearse;
@@ -50,8 +51,8 @@ pub use migrate::{
     totals::{AssetChange, Money, Total, Totals},
 };
 pub use rehearse::{
-    BlockCost, CalibrateOptions, Calibration, DEFAULT_BLOCK_TIME, Outcomes, Reads, Rehearsal,
-    RehearseOptions, Returned, Speed, Wait, Writes, calibrate, rehearse, unchecked_return,
+    BlockCost, DEFAULT_BLOCK_TIME, Outcomes, Reads, Rehearsal, RehearseOptions, Returned, Wait, Writes,
+    rehearse, unchecked_return,
 };
 pub use verify::{
     Audit, CorrectionAudit, Enactment, EnactmentKind, Meaning, MigrationAudit, UNSEALED_BLOCKS,

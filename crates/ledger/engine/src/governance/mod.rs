@@ -1,6 +1,7 @@
 //! What governance messages do. This is native code, so no runtime can close the path to its repair.
 
 pub(crate) mod ballots;
+pub(crate) mod capacity;
 pub(crate) mod caution;
 pub(crate) mod correction;
 pub(crate) mod holds;
@@ -183,9 +184,9 @@ impl Governance<'_> {
         if let Some(change) = roster.filter(|_| system.rules().roster_objections) {
             return change.reports.check_with_objections(report, self.height > change.deadline);
         }
-        if let Some(reports) =
-            protocol.map(|it| &it.reports).or(timing.map(|it| &it.reports)).or(roster.map(|it| &it.reports))
-        {
+        let capacity = system.capacity.pending().filter(|change| change.sequence == report.sequence);
+        let reports = protocol.map(|it| &it.reports).or(timing.map(|it| &it.reports));
+        if let Some(reports) = reports.or(capacity.map(|it| &it.reports)).or(roster.map(|it| &it.reports)) {
             return reports.check(report);
         }
         let pending = match &system.pending {
@@ -233,6 +234,11 @@ impl Governance<'_> {
                 system.allows_block_time(&self.params(system), terms)?;
                 system.timing.change = Some(change);
             }
+            Action::Capacity(terms) => {
+                stepwise_types::capacity::check(terms.capacity, self.params(system).block_time_ms)?;
+                system.capacity.change =
+                    Some(self.schedule(system, system.capacity.pending(), *terms, terms.height, number)?);
+            }
             Action::Cancel => self.cancel(system, system.latest_authorization(motion.sequence))?,
             Action::Withdraw(target) => {
                 let pending = system.authorizations().find(|(it, _)| it == target);
@@ -258,15 +264,11 @@ impl Governance<'_> {
                 }
             }
             Action::BlockWeight(weight) => {
-                let mut step = self.params(system).step_weight;
-                if system.rules().fits_later_steps {
-                    step = step.max(system.timing.usual_params(&self.genesis.params).step_weight);
-                }
-                let least = step.saturating_mul(4);
+                let least = system.least_block_weight(&self.genesis.params);
                 if *weight < least {
                     return Err(Reason::LightBlock.with(&[&least]));
                 }
-                system.block_weight = *weight;
+                (system.block_weight, system.capacity.chosen) = (*weight, None);
             }
             Action::AddMembers(keys) => {
                 if let Some(key) = keys.iter().find(|key| !can_be_member(system, key)) {
@@ -368,6 +370,7 @@ fn check_action(system: &System, action: &Action) -> Result<(), MessageError> {
         Action::Roster(_) => system.rules().changes_roster,
         Action::MemberKeys(_) => system.rules().has_signing_keys,
         Action::BlockTime(_) => system.rules().changes_block_time,
+        Action::Capacity(_) => system.rules().changes_capacity,
         Action::Withdraw(_) => system.rules().names_cancelled_change,
         Action::Upgrade(Upgrade { replaces: Some(_), .. }) => system.rules().names_replaced_module,
         Action::Upgrade(Upgrade { mode: Mode::Provisional | Mode::Return, .. }) | Action::Confirm(_) => {

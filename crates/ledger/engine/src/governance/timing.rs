@@ -117,6 +117,7 @@ impl System {
             self.pending.as_ref().map(|it| it.upgrade.height),
             self.protocols.pending().map(|it| it.height),
             self.pending_roster().map(|it| it.height),
+            self.capacity.pending().map(|it| it.height),
         ];
         match heights.into_iter().flatten().max() {
             Some(last) if terms.height <= last && terms.block_time_ms < now.block_time_ms => {

@@ -118,7 +118,7 @@ impl State {
     /// in force, and no upgrade is pending. No network has agreed to the result, so it is for a rehearsal on a copy.
     pub fn unhindered(&self, params: Params) -> Result<Self, Fault> {
         let mut system = records::system(&self.tree, &self.genesis)?;
-        (system.pending, system.v2.holds, system.timing) = Default::default();
+        (system.pending, system.v2.holds, system.timing, system.capacity) = Default::default();
         // A rehearsal's calls are unsigned, and name only their member.
         system.keyring = Default::default();
         system.block_weight = params.block_weight;

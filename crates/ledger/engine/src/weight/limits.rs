@@ -1,7 +1,10 @@
 //! What a block may hold. It follows from replicated state alone, so it is the same whoever leads or is away.
 
 use crate::{State, System, Unit};
-use stepwise_types::capacity::{STANDARD_TRANSFER, capacity_of};
+use stepwise_types::{
+    Params,
+    capacity::{STANDARD_TRANSFER, capacity_of},
+};
 
 /// Steps that cannot be staged may weigh one part in so many of the block weight.
 const UNSTAGED_PARTS: u64 = 8;
@@ -31,22 +34,28 @@ impl State {
         let next = self.next_system();
         let system = next.as_ref().unwrap_or(self.system());
         let conversion = system.open_migration().and_then(|migration| self.conversion_of(migration).ok());
-        system.limits(conversion.map_or(Unit::Item, |it| it.unit()), self.params().step_weight)
+        system.limits(conversion.map_or(Unit::Item, |it| it.unit()), self.params())
     }
 
     /// The standard transfers a second that blocks like the next one hold.
     pub fn capacity(&self) -> u64 {
         capacity_of(self.limits().calls, self.params().block_time_ms)
     }
+
+    /// The same for this state's own block.
+    pub fn last_capacity(&self) -> u64 {
+        let block_time_ms = self.last_params().block_time_ms;
+        capacity_of(self.system().call_limit(block_time_ms), block_time_ms)
+    }
 }
 
 impl System {
-    fn limits(&self, unit: Unit, step_weight: u64) -> Limits {
+    fn limits(&self, unit: Unit, params: &Params) -> Limits {
         Limits {
-            calls: self.block_weight,
+            calls: self.call_limit(params.block_time_ms),
             // Protocol 1 has no allowance, but calls within their limit leave more than this of the block weight.
             sweep: self.allowance(unit).max(self.block_weight / 4),
-            unstaged: (self.block_weight / UNSTAGED_PARTS).max(step_weight),
+            unstaged: (self.block_weight / UNSTAGED_PARTS).max(params.step_weight),
         }
     }
 }

@@ -1,8 +1,13 @@
 //! The fixed limits of a block, and the capacity that they give.
 
 use std::time::Duration;
+use stepwise_engine::Ending;
 use stepwise_fixtures::ledger::*;
-use stepwise_types::{Params, Protocol, Transaction, capacity::STANDARD_TRANSFER};
+use stepwise_types::{
+    BlockTimeChange, Params, Protocol, Transaction,
+    capacity::{CapacityChange, STANDARD_TRANSFER},
+    governance::Action,
+};
 
 /// Transfers that share no account.
 fn apart(chain: &mut Chain, count: usize) -> Vec<Transaction> {
@@ -30,4 +35,70 @@ fn a_leader_within_the_limits_takes_the_capacity_under_every_protocol() {
 #[test]
 fn two_cores_carry_a_payday() {
     assert_eq!(Params::for_devnet(Duration::from_secs(6), 2).capacity(), 6_666);
+}
+
+/// Decides a capacity for the earliest height, which it gives, and has so many validators report.
+fn propose(chain: &mut Chain, capacity: u64, ready: u8) -> u64 {
+    let (height, sequence) = (chain.state.height() + 6, chain.state.system().ballots.sequence);
+    assert_eq!(chain.decide(Action::Capacity(CapacityChange { capacity, height })), None);
+    assert_eq!(chain.govern(chain.ready_for(sequence, 0..ready)), ready.into());
+    height
+}
+
+#[test]
+fn a_motion_changes_the_capacity_at_its_height_and_it_outlasts_a_change_of_the_block_time() {
+    let mut chain = Chain::with_params(&[], Params::for_devnet(Duration::from_secs(6), 2));
+    // The last is less than four steps weigh.
+    for capacity in [15_000, 4_500, 50] {
+        let (before, height) = (chain.state.capacity(), propose(&mut chain, capacity, 3));
+        chain.idle_until(height - 2);
+        assert_eq!(chain.state.capacity(), before);
+        chain.idle_until(height - 1);
+        assert_eq!((chain.state.last_capacity(), chain.state.limits().transfers()), (before, 6 * capacity));
+        chain.idle_until(height);
+        assert_eq!(chain.state.last_capacity(), capacity);
+        assert!(chain.state.system().block_weight >= 4 * chain.state.params().step_weight);
+    }
+    let (height, sequence) = (chain.state.height() + 20, chain.state.system().ballots.sequence);
+    assert_eq!(chain.decide(Action::BlockTime(BlockTimeChange { block_time_ms: 700, height })), None);
+    chain.govern(chain.ready_for(sequence, 0..3));
+    chain.idle_until(height);
+    assert_eq!((chain.state.capacity(), chain.state.limits().transfers()), (50, 35));
+
+    assert_eq!(chain.decide(Action::BlockWeight(700 * STANDARD_TRANSFER)), None);
+    assert_eq!(chain.state.capacity(), 1_000);
+}
+
+#[test]
+fn a_change_of_the_capacity_can_be_refused_cancelled_or_lapse() {
+    let mut chain = Chain::with_params(&[], Params::for_devnet(Duration::from_secs(6), 2));
+    for (capacity, blocks, reason) in
+        [(3, 9, "from 4 to 41666"), (u64::MAX, 9, "from 4 to 41666"), (5_000, 2, "the notice is 5 blocks")]
+    {
+        let terms = CapacityChange { capacity, height: chain.state.height() + blocks };
+        assert!(chain.decide(Action::Capacity(terms)).unwrap().contains(reason), "{capacity}");
+    }
+    let height = propose(&mut chain, 9_000, 2);
+    chain.idle_until(height);
+    assert!(matches!(chain.state.system().capacity.change.as_ref().unwrap().ending, Some(Ending::Lapsed(_))));
+    let height = propose(&mut chain, 9_000, 3);
+    assert_eq!(chain.decide(Action::Cancel), None);
+    chain.idle_until(height);
+    assert_eq!(chain.state.capacity(), 6_666);
+
+    let mut old = Chain::on_protocol(5, &[]);
+    let motion = old.motion(Action::Capacity(CapacityChange { capacity: 100, height: 50 }));
+    assert_eq!(old.govern(approvals(&motion, 0..3)), 0);
+}
+
+#[test]
+fn a_chain_keeps_the_capacity_of_its_cores_when_it_is_raised() {
+    for (cores, capacity) in [(2, 6_666), (8, 26_666), (64, 41_666)] {
+        let protocol = Protocol::numbered(5).unwrap();
+        let params = Params { protocol, ..Params::for_devnet(Duration::from_secs(6), cores) };
+        let mut chain = Chain::with_params(&[], params);
+        assert_eq!(chain.state.capacity(), capacity);
+        chain.raise();
+        assert_eq!(chain.state.capacity(), capacity);
+    }
 }

@@ -39,6 +39,9 @@ pub struct Status {
     pub work: Option<Work>,
     /// How payments fare.
     pub payments: Option<Payments>,
+    /// What the validators' machines carry. Null until this node has heard a figure, and on a follower.
+    #[serde(default)]
+    pub machines: Option<super::Machines>,
     /// The latest migration.
     pub migration: Migration,
     /// The authorized upgrade that is not enacted yet.
@@ -228,6 +231,9 @@ pub struct NodeStatus {
     pub time_guess: Option<super::TimeGuess>,
     /// The blocks that took it longer than the budget since it started, apart from catching up.
     pub over_budget_blocks: u64,
+    /// The highest capacity for which its machine is the minimum, by its recent blocks. Null until those were busy enough.
+    #[serde(default)]
+    pub carries: Option<u64>,
     /// The network's validators.
     #[serde(default)]
     pub validators: usize,

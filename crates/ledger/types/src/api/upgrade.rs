@@ -3,6 +3,7 @@
 use super::{Migration, Trial, TrialCoverage};
 use crate::{
     BlockTimeChange, Hash, Height, Layout, Names, Protocol, PublicKey, RosterChange, Rules,
+    capacity::CapacityChange,
     governance::{Decision, Motion, Upgrade},
 };
 use serde::{Deserialize, Serialize};
@@ -133,6 +134,10 @@ pub struct ProtocolStatus {
     pub protocol_change: Option<Scheduled<Protocol>>,
     /// The latest authorized change of the block time, pending or ended.
     pub block_time_change: Option<Scheduled<BlockTimeChange>>,
+    /// The standard transfers a second that a block of this height holds. A release before 0.9.0 leaves it out.
+    pub capacity: Option<u64>,
+    /// The latest authorized change of the capacity, pending or ended.
+    pub capacity_change: Option<Scheduled<CapacityChange>>,
 }
 
 impl ProtocolStatus {
@@ -152,6 +157,8 @@ impl Default for ProtocolStatus {
             unchecked_module: false,
             protocol_change: None,
             block_time_change: None,
+            capacity: None,
+            capacity_change: None,
         }
     }
 }

@@ -66,6 +66,8 @@ impl Commits {
             calls_per_block,
         });
         self.work.set_storing(Some(state.height()));
+        let limit = state.system().call_limit(state.last_params().block_time_ms);
+        self.work.set_load(super::gauge::Load { weight: commit.applied.calls_weight, limit });
         self.life.commit(state);
     }
 

@@ -2,6 +2,7 @@
 
 mod commit;
 mod finalize;
+mod gauge;
 mod head;
 mod jobs;
 mod news;

@@ -1,5 +1,6 @@
 //! The time that this process has spent on recent blocks.
 
+use super::gauge::{Gauge, Load};
 use crate::life::Life;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -20,6 +21,9 @@ struct Log {
     over_budget_blocks: u64,
     /// The block that is durable in the history only, and whose state is still being written.
     storing: Option<Height>,
+    /// That block's, or the last one's.
+    load: Load,
+    gauge: Gauge,
 }
 
 impl WorkLog {
@@ -32,6 +36,16 @@ impl WorkLog {
         self.log.lock().storing = height;
     }
 
+    /// Notes how full the block is whose state is being written.
+    pub(super) fn set_load(&self, load: Load) {
+        self.log.lock().load = load;
+    }
+
+    /// The capacity that this machine carries, once its blocks have been busy enough to tell.
+    pub fn carries(&self) -> Option<u64> {
+        self.log.lock().gauge.carries()
+    }
+
     /// Records a block whose state is written.
     pub(super) fn record(&self, height: Height, work: Work, budget: Duration) {
         let mut log = self.log.lock();
@@ -40,6 +54,8 @@ impl WorkLog {
         if log.work.len() > WORK_BLOCKS {
             log.work.pop_first();
         }
+        let load = log.load;
+        log.gauge.record(height, load, work.total() - work.sweep, budget);
         log.storing = None;
         drop(log);
         self.life.wake();

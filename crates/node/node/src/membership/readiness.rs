@@ -60,6 +60,13 @@ impl Preparation {
                 let report = self.messages.report(&self.env.chain_id, identity, change.sequence, obstacle);
                 let _ = self.messages.admit(&state, report, true);
             }
+            if let (Some(identity), Some(change)) = (identity, state.system().capacity.pending())
+                && !change.reports.is_ready(&identity.public())
+            {
+                let obstacle = self.capacity_obstacle(&state, identity, change.to.capacity);
+                let report = self.messages.report(&self.env.chain_id, identity, change.sequence, obstacle);
+                let _ = self.messages.admit(&state, report, true);
+            }
             let Some(pending) = state.system().pending.clone().filter(|pending| pending.code_stored) else {
                 continue;
             };
@@ -108,6 +115,14 @@ impl Preparation {
             format!(
                 "its disk takes {syncs} ms for an empty block, which is over half of a budget of {budget} ms"
             )
+        })
+    }
+
+    /// The operators may choose more than the minimum machines carry, but not blocks that would pass the whole budget.
+    fn capacity_obstacle(&self, state: &State, identity: &SecretKey, capacity: u64) -> Option<String> {
+        let carries = self.protocols.carries(&identity.public())?;
+        (capacity > state.capacity() && carries < capacity / 2).then(|| {
+            format!("its machine carries {carries} transfers a second, so full blocks would pass the budget")
         })
     }
 

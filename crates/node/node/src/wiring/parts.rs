@@ -66,12 +66,12 @@ impl Parts {
         let chain = Arc::new(Chain::default());
         let life = part!(Life::new(env, chain));
         let voting = part!(Voting::new(env, life));
-        let protocols = part!(Protocols::new(env));
+        let work = part!(WorkLog::new(life));
+        let protocols = part!(Protocols::new(env, work));
         let coverages = part!(Coverages::new(env, life));
         let clock = part!(Clock::new(env, life, voting));
 
         let heads = part!(Heads::new(life));
-        let work = part!(WorkLog::new(life));
         let news = Arc::new(NewsFeed::default());
         let commits = part!(Commits::new(env, chain, life, work, news));
         let jobs = part!(Jobs::new(env, life, heads, work, commits, news));

@@ -60,6 +60,8 @@ pub fn public_status(status: Status) -> Status {
             newest_protocol: rules.newest_protocol,
             protocol_change: rules.protocol_change.map(public_change),
             block_time_change: rules.block_time_change.map(public_change),
+            capacity: rules.capacity,
+            capacity_change: rules.capacity_change.map(public_change),
             ..ProtocolStatus::default()
         },
         node: NodeStatus {
@@ -80,6 +82,7 @@ pub fn public_status(status: Status) -> Status {
         },
         work: None,
         payments: None,
+        machines: None,
         lapsed_upgrade: None,
         motions: Vec::new(),
         roster_change: status.roster_change.map(|change| Scheduled {

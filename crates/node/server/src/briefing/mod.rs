@@ -116,6 +116,7 @@ impl Briefing {
             change(chain, &rules.protocol_change, protocol),
             change(chain, &chain.roster_change, |it| Action::Roster(it.to.clone())),
             change(chain, &rules.block_time_change, |it| Action::BlockTime(it.to)),
+            change(chain, &rules.capacity_change, |it| Action::Capacity(it.to)),
         ];
         Self {
             height: chain.height,
@@ -202,6 +203,7 @@ fn decision(
         chain.ended.as_ref().map(|it| (it.upgrade.sequence, it.ending)),
         fate(&chain.rules.protocol_change),
         fate(&chain.rules.block_time_change),
+        fate(&chain.rules.capacity_change),
         fate(&chain.roster_change),
     ];
     let setback = match refusal {

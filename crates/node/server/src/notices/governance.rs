@@ -28,6 +28,16 @@ pub fn findings(status: &Status) -> impl Iterator<Item = Finding> {
         let kinds = [Kind::BlockTimePending, Kind::BlockTimeFailing, Kind::BlockTimeLapsed];
         scheduled(status, it, format!("A block time of {} ms", it.to.block_time_ms), kinds)
     });
+    let capacity = status.rules.capacity_change.as_ref().and_then(|it| {
+        let kinds = [Kind::CapacityPending, Kind::CapacityFailing, Kind::CapacityLapsed];
+        scheduled(status, it, format!("A capacity of {} transfers a second", it.to.capacity), kinds)
+    });
+    let slow = status.machines.as_ref().filter(|it| !it.below_minimum.is_empty()).map(|machines| {
+        let capacity = status.rules.capacity.unwrap_or_default();
+        Kind::BelowMinimum
+            .because(format!("For the capacity of {capacity} transfers a second, machines are {machines}."))
+            .then("Their operators must use faster machines, or `stepwise upgrade capacity` must lower it.")
+    });
     let untried = status.upgrade.as_ref().filter(|it| it.terms.skip_trial).map(|it| {
         Kind::TrialSkipped
             .because(format!(
@@ -57,6 +67,8 @@ pub fn findings(status: &Status) -> impl Iterator<Item = Finding> {
         protocol,
         roster,
         timing,
+        capacity,
+        slow,
     ]
     .into_iter()
     .flatten()

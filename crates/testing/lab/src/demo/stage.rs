@@ -64,7 +64,13 @@ impl Stage {
         let (rate, block_time) =
             (rate.unwrap_or(defaults.rate), plan.block_time.unwrap_or(defaults.block_time));
         let recipe = Recipe { profile, accounts: accounts.unwrap_or(defaults.accounts), seed };
-        let plan = Plan { recipe: Some(recipe), block_time: Some(block_time), ..plan };
+        // Unless the blocks' size is chosen, they hold twice the traffic.
+        let wanted = rate
+            .saturating_mul(2)
+            .min(*stepwise_types::capacity::capacities(block_time.as_millis() as u64).end());
+        let is_small = plan.cores.is_none() && plan.params(block_time)?.capacity() < wanted;
+        let capacity = plan.capacity.or(is_small.then_some(wanted));
+        let plan = Plan { recipe: Some(recipe), block_time: Some(block_time), capacity, ..plan };
         blocking(move || {
             let devnet = Devnet::create(&dir, &plan)?;
             let opening = Snapshot::open(&devnet.genesis, Runtimes::default())?.state().clone();

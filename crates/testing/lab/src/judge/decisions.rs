@@ -71,6 +71,7 @@ pub fn authorized(decisions: &Decisions, lead_blocks: u64, height: Height) -> Op
             }
             Action::Protocol(change) => _ = changes.insert(number, change.height),
             Action::BlockTime(change) => _ = changes.insert(number, change.height),
+            Action::Capacity(change) => _ = changes.insert(number, change.height),
             Action::Roster(change) => _ = changes.insert(number, change.height),
             Action::Withdraw(target) => _ = changes.remove(&target.decision),
             // It means the latest change that its signers could know of, and that has not locked in or lapsed.

@@ -12,7 +12,7 @@ use stepwise_admin::seeding::{open_genesis, seed};
 use stepwise_client::keys;
 use stepwise_home::{self as homes, Config, Site};
 use stepwise_offline::{DEFAULT_BLOCK_TIME, Profile, Recipe};
-use stepwise_types::{Genesis, Params, Protocol, SecretKey};
+use stepwise_types::{Genesis, Params, Protocol, SecretKey, capacity::DEFAULT_CORES};
 
 /// The fewest validators that survive a fault.
 const DEFAULT_VALIDATORS: usize = 4;
@@ -38,7 +38,10 @@ pub struct Plan {
     /// The time between blocks. A third of it is the budget [default: 6s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub block_time: Option<Duration>,
-    /// Each validator's cores, which set its threads and the limit on a block's weight [default: an equal share]
+    /// The standard transfers a second that blocks hold [default: 6666, or 3333 for each of --cores]
+    #[arg(long, value_name = "R")]
+    pub capacity: Option<u64>,
+    /// Each validator's cores, which set its threads, and the capacity unless that is given [default: an equal share]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub cores: Option<u16>,
     /// The protocol version to found the chain with, which its validators then keep until a motion changes it [default: the newest]
@@ -50,6 +53,16 @@ pub struct Plan {
     /// The accounts to generate if there is no genesis folder.
     #[arg(skip)]
     pub recipe: Option<Recipe>,
+}
+
+impl Plan {
+    /// The terms with blocks of this time.
+    pub(crate) fn params(&self, block_time: Duration) -> Result<Params> {
+        let params = Params::for_devnet(block_time, self.cores.map_or(DEFAULT_CORES, u64::from));
+        self.capacity
+            .map_or(Ok(params), |capacity| params.with_capacity(capacity))
+            .map_err(anyhow::Error::msg)
+    }
 }
 
 fn known_protocol(version: &str) -> Result<Protocol> {
@@ -73,12 +86,10 @@ impl Devnet {
             plan.block_time.is_none_or(|time| time == devnet.params.block_time()),
             refuse("another block time")
         );
-        let founded_with =
-            |cores: u16| Params::for_devnet(devnet.params.block_time(), cores.into()).block_weight;
-        ensure!(
-            plan.cores.is_none_or(|cores| founded_with(cores) == devnet.params.block_weight),
-            refuse("other cores")
-        );
+        let is_sized_alike =
+            plan.params(devnet.params.block_time())?.block_weight == devnet.params.block_weight;
+        ensure!(is_sized_alike || plan.capacity.is_none(), refuse("another capacity"));
+        ensure!(is_sized_alike || plan.cores.is_none(), refuse("other cores"));
         ensure!(plan.protocol.is_none_or(|it| it == devnet.params.protocol), refuse("another protocol"));
         ensure!(!plan.witnesses || !devnet.witnesses.is_empty(), refuse("no remote witnesses"));
         if let Some(genesis) = &plan.genesis {
@@ -156,7 +167,7 @@ fn found(
     let sites: Vec<Site> = pairs.chunks(2).enumerate().map(site).collect();
     let share = (std::thread::available_parallelism()?.get() / validators).max(1);
     let threads = plan.cores.map_or(share, usize::from);
-    let params = Params::for_devnet(block_time, threads as u64).adopting(snapshot.genesis());
+    let params = plan.params(block_time)?.adopting(snapshot.genesis());
     let params = Params { protocol: plan.protocol.unwrap_or(params.protocol), ..params };
     let accounts = Genesis { members, ..snapshot.genesis().clone() };
     if !accounts.held_calls.is_empty() {

@@ -14,8 +14,8 @@ use crate::{
 use anyhow::Context;
 use std::{path::PathBuf, time::Duration};
 use stepwise_admin::upgrade::{
-    change_block_time, change_protocol, check_follows, check_is_replaceable, confirmation, known_protocol,
-    return_terms,
+    change_block_time, change_capacity, change_protocol, check_follows, check_is_replaceable, confirmation,
+    known_protocol, return_terms,
 };
 use stepwise_client::governance::{self, Target, Wish};
 use stepwise_types::{
@@ -44,6 +44,16 @@ pub enum Command {
         #[arg(value_parser = duration)]
         time: Duration,
         /// The first block that follows its parent by that time: a height, or +N for N blocks from now
+        #[arg(long)]
+        height: Target,
+        #[command(flatten)]
+        draft: Draft,
+    },
+    /// Draft a motion to change how many transfers a second the blocks hold, from a height
+    Capacity {
+        /// Standard transfers a second. Every validator must run six times as many
+        capacity: u64,
+        /// The first block of that size: a height, or +N for N blocks from now
         #[arg(long)]
         height: Target,
         #[command(flatten)]
@@ -82,7 +92,7 @@ pub enum Command {
     Parked(Connection),
     /// Draft a motion to withdraw the latest pending upgrade or change
     Cancel {
-        /// Withdraw the pending change of this kind: upgrade, protocol, roster or block-time
+        /// Withdraw the pending change of this kind: upgrade, protocol, roster, block-time or capacity
         #[arg(long, value_name = "KIND", value_parser = |kind: &str| serde_json::from_value::<ChangeKind>(kind.into()))]
         change: Option<ChangeKind>,
         #[command(flatten)]
@@ -107,9 +117,9 @@ pub enum Command {
         #[command(flatten)]
         draft: Draft,
     },
-    /// Draft a motion to change the limit on a block's weight
+    /// Draft a motion to change the limit on a block's weight at once. `capacity` does that with notice
     BlockWeight {
-        /// The limit. A unit is about a nanosecond of one core
+        /// The limit. A standard transfer weighs 100000
         weight: u64,
         #[command(flatten)]
         draft: Draft,
@@ -153,6 +163,9 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Protocol(change) => return change.run(output).await,
         Command::BlockTime { time, height, draft } => {
             return draft.wish(output, |chain| change_block_time(chain, time, height)).await;
+        }
+        Command::Capacity { capacity, height, draft } => {
+            return draft.wish(output, |chain| change_capacity(chain, capacity, height)).await;
         }
         Command::Roster(roster) => return roster.run(output).await,
         Command::Pace { ceiling, draft, .. } => (draft, Action::Pace(ceiling.get())),

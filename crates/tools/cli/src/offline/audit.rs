@@ -7,7 +7,7 @@ use crate::{
 };
 use serde::Serialize;
 use std::{fmt::Display, path::PathBuf};
-use stepwise_offline::{CalibrateOptions, RehearseOptions, VerifyOptions};
+use stepwise_offline::{RehearseOptions, VerifyOptions, machine::CalibrateOptions};
 
 #[derive(clap::Args)]
 pub struct Migrate {
@@ -64,7 +64,7 @@ pub fn rehearse(command: Rehearse, output: Output) -> anyhow::Result<()> {
 }
 
 pub fn calibrate(options: &CalibrateOptions, output: Output) -> anyhow::Result<()> {
-    let report = stepwise_offline::calibrate(options)?;
+    let report = stepwise_offline::machine::calibrate(options)?;
     conclude(output, &report, report.problems.is_empty(), &report.problems)
 }
 

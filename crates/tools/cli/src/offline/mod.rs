@@ -17,8 +17,8 @@ pub enum Command {
     Migrate(audit::Migrate),
     /// Run an upgrade on a copy of a snapshot, under traffic, and report what it would do
     Rehearse(audit::Rehearse),
-    /// Measure this machine against the weight table, and say what block weight it can carry
-    Calibrate(stepwise_offline::CalibrateOptions),
+    /// Time this machine on full blocks, and say what capacity it carries
+    Calibrate(stepwise_offline::machine::CalibrateOptions),
     /// Check a chain's upgrades against the offline migration of a snapshot from before them
     Verify(audit::Verify),
 }

@@ -10,6 +10,7 @@ use stepwise_types::{
         self, Ending, Governance, Migration, ParkedItems, PendingUpgrade, ProtocolStatus, ReadyState,
         Scheduled, Signal, Stage, ValidatorReadiness, Verdict,
     },
+    capacity::minimum_machine,
     governance::{Action, Motion},
 };
 
@@ -68,8 +69,12 @@ pub fn motion(motion: &Motion, chain: Option<&api::Governance>) -> String {
         (None, None) => motion.expires.to_string(),
         (None, Some(height)) => format!("{}, and at least the notice period before {height}", motion.expires),
     };
+    let machine = match &motion.action {
+        Action::Capacity(terms) => format!("\n{}", row("machine", minimum_machine(terms.capacity))),
+        _ => String::new(),
+    };
     [
-        row("action", action(&motion.action)),
+        row("action", action(&motion.action)) + &machine,
         row("chain", motion.chain_id),
         row("sequence", motion.sequence),
         row("decide by", format!("height {deadline}")),
@@ -126,6 +131,10 @@ pub fn protocol(rules: &ProtocolStatus) -> Vec<String> {
     rows.extend(rules.protocol_change.iter().flat_map(|change| scheduled(change, &change.to)));
     if let Some(change) = &rules.block_time_change {
         rows.extend(scheduled(change, &format!("a block time of {} ms", change.to.block_time_ms)));
+    }
+    rows.extend(rules.capacity.map(|capacity| row("capacity", format!("{capacity} transfers a second"))));
+    if let Some(change) = &rules.capacity_change {
+        rows.extend(scheduled(change, &format!("{} transfers a second", change.to.capacity)));
     }
     rows
 }

@@ -41,6 +41,7 @@ fn changes(chain: &Governance) -> Vec<Change> {
         chain.ended.as_ref().map(|ended| upgrade(&ended.upgrade, Some(ended.ending))),
         chain.rules.protocol_change.as_ref().map(|it| scheduled(ChangeKind::Protocol, it)),
         chain.rules.block_time_change.as_ref().map(|it| scheduled(ChangeKind::BlockTime, it)),
+        chain.rules.capacity_change.as_ref().map(|it| scheduled(ChangeKind::Capacity, it)),
         chain.roster_change.as_ref().map(|it| scheduled(ChangeKind::Roster, it)),
     ];
     let mut changes = Vec::from_iter(all.into_iter().flatten());
@@ -59,6 +60,7 @@ fn latest_like(chain: &Governance, action: &Action) -> Option<Change> {
         Action::Upgrade(_) => ChangeKind::Upgrade,
         Action::Protocol(_) => ChangeKind::Protocol,
         Action::BlockTime(_) => ChangeKind::BlockTime,
+        Action::Capacity(_) => ChangeKind::Capacity,
         Action::Roster(_) => ChangeKind::Roster,
         _ => return None,
     };

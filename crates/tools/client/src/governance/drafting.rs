@@ -282,6 +282,7 @@ fn is_alike(one: &Action, other: &Action) -> bool {
             Action::Upgrade(terms) => terms.height = 0,
             Action::Protocol(terms) => terms.height = 0,
             Action::BlockTime(terms) => terms.height = 0,
+            Action::Capacity(terms) => terms.height = 0,
             Action::Roster(terms) => terms.height = 0,
             _ => {}
         }
@@ -297,9 +298,11 @@ fn standing(chain: &Governance, is_meant: impl Fn(&Decision) -> bool) -> Option<
     let (decision, migration, correction) = (carried_out[index], &chain.migration, chain.correction.as_ref());
     let action = &decision.motion.action;
     let stands = match action {
-        Action::Upgrade(_) | Action::Protocol(_) | Action::Roster(_) | Action::BlockTime(_) => {
-            cancelling::ending_of(chain, decision.number) == Some(None)
-        }
+        Action::Upgrade(_)
+        | Action::Protocol(_)
+        | Action::Roster(_)
+        | Action::BlockTime(_)
+        | Action::Capacity(_) => cancelling::ending_of(chain, decision.number) == Some(None),
         Action::Pause => migration.paused_by == Some(PausedBy::Operators),
         Action::Resume => migration.ceiling.is_some() && migration.paused_by.is_none(),
         Action::Pace(ceiling) => migration.ceiling == Some(*ceiling) && replacing(chain, ceiling).is_none(),

@@ -90,6 +90,9 @@ fn shared(view: &Governance) -> Governance {
     }
     view.rules.protocol_change.iter_mut().for_each(uncounted);
     view.rules.block_time_change.iter_mut().for_each(uncounted);
+    // Release 0.8.0 gives none. It follows from the block weight and the latest change.
+    view.rules.capacity = None;
+    view.rules.capacity_change.iter_mut().for_each(uncounted);
     view.roster_change.iter_mut().for_each(uncounted);
     view.pending.iter_mut().chain(view.ended.as_mut().map(|it| &mut it.upgrade)).for_each(nameless);
     view.motions.iter_mut().for_each(|open| open.summary.clear());

@@ -12,11 +12,11 @@ pub enum Dropped {
     Holds,
     /// The operators' pause of the open migration, which is completed all the same
     Pause,
-    /// A pending upgrade or correction, or change of protocol, roster or block time
+    /// A pending upgrade or correction, or change of protocol, roster, block time or capacity
     Changes,
     /// Motions that are still open
     Motions,
-    /// A block weight that a motion has set
+    /// A block weight or a capacity that a motion has set
     Weight,
     /// A block time that a motion has set. The new chain has the one that it is founded with
     BlockTime,
@@ -49,6 +49,7 @@ fn found_in(state: &State, enacted: Option<Hash>) -> Vec<(Dropped, String)> {
         // The founders choose the protocol too.
         protocols: protocols @ Protocols { current: _, earlier: _, change: _ },
         timing,
+        capacity,
         // `Uncorrected` refuses an open correction, in an export too. A change of roster is refused below.
         v2: SinceV2 { holds, correction: _, epoch: _, roster_change: _ },
         // So is a way back. The code defines the registers, and a schedule's cursor may start anywhere.
@@ -72,6 +73,7 @@ fn found_in(state: &State, enacted: Option<Hash>) -> Vec<(Dropped, String)> {
         pending.map(|it| format!("the pending upgrade to {}", it.upgrade.code_hash)),
         protocols.pending().map(|it| format!("the change of protocol at height {}", it.height)),
         timing.pending().map(|it| format!("the change of block time at height {}", it.height)),
+        capacity.pending().map(|it| format!("the change of capacity at height {}", it.height)),
         system.pending_roster().map(|it| format!("the change of roster at height {}", it.height)),
     ];
     found.extend(changes.into_iter().flatten().map(|change| (Dropped::Changes, change)));
@@ -84,7 +86,9 @@ fn found_in(state: &State, enacted: Option<Hash>) -> Vec<(Dropped, String)> {
             format!("the block time, unless it is founded with --block-time {time}ms"),
         ));
     }
-    if *block_weight != state.last_params().block_weight {
+    if let Some(chosen) = capacity.chosen {
+        found.push((Dropped::Weight, format!("the capacity, unless it is founded with --capacity {chosen}")));
+    } else if *block_weight != state.last_params().block_weight {
         found.push((Dropped::Weight, format!("the block weight of {block_weight}")));
     }
     if let Some(way) = system.provisional() {

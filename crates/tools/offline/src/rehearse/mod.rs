@@ -1,6 +1,5 @@
 //! The live migration on a copy: the node's own block production and store, without the waits between blocks.
 
-mod calibrate;
 mod calls;
 mod machine;
 mod outlook;
@@ -13,7 +12,7 @@ mod validator;
 mod waits;
 mod way_back;
 
-pub use calibrate::{CalibrateOptions, Calibration, Speed, calibrate};
+pub(crate) use calls::{check_twins, twins};
 pub use report::{BlockCost, Outcomes, Reads, Rehearsal, Writes};
 pub use scheduled::Scheduled;
 pub use waits::Wait;
@@ -398,11 +397,11 @@ fn run_live(
     }
 }
 
-fn all_cores() -> NonZeroUsize {
+pub(crate) fn all_cores() -> NonZeroUsize {
     std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
 }
 
-fn thread_pool(threads: NonZeroUsize) -> Result<rayon::ThreadPool, Error> {
+pub(crate) fn thread_pool(threads: NonZeroUsize) -> Result<rayon::ThreadPool, Error> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.get()).build();
     pool.map_err(|error| Error::Fault(format!("cannot start threads: {error}")))
 }

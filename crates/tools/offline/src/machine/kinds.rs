@@ -1,0 +1,122 @@
+//! Kinds of call that stress different parts of a block.
+
+use crate::traffic::{Account, Traffic, transfer};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::json;
+use stepwise_types::{Height, Nonce, Transaction};
+
+/// What all the calls of a block are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Kind {
+    /// Transfers that share no account. This is the standard.
+    Transfers,
+    /// The standard traffic: transfers and holds among accounts of which a few are busy.
+    Mixed,
+    /// Transfers between the same two accounts.
+    Hot,
+    /// Overdrafts, which write nothing.
+    Failing,
+    /// Transfers to accounts that do not exist.
+    Missing,
+    /// Transfers whose outcomes the state keeps.
+    LongLived,
+    /// New accounts.
+    Opens,
+    /// New holds.
+    Holds,
+    /// Releases of stored holds.
+    Releases,
+    /// New holds with memos of 600 bytes.
+    Memos,
+    /// The same with 16,000 bytes.
+    BigMemos,
+    /// The same with every byte escaped.
+    Escapes,
+    /// Transfers between the same two accounts, after 30,000 spaces.
+    Padded,
+    /// Sixteen transfers in one call, for a module that has batches.
+    Batches,
+}
+
+/// Makes calls of any kind. It goes round the sampled accounts, so each is as cold as it can be.
+pub(super) struct Maker {
+    traffic: Traffic,
+    next: usize,
+    /// The next account that may have a hold to release.
+    holder: usize,
+    random: ChaCha8Rng,
+}
+
+impl Maker {
+    pub fn new(traffic: Traffic) -> Self {
+        Self { traffic, next: 0, holder: 0, random: ChaCha8Rng::seed_from_u64(1) }
+    }
+
+    /// An unsigned call for the block after `height`.
+    pub fn make(&mut self, kind: Kind, height: Height) -> Transaction {
+        let (signer, call) = self.call(kind);
+        let call = Transaction::unsigned(signer.owner, height + 50, Nonce(self.random.random()), call);
+        match kind {
+            Kind::LongLived => Transaction {
+                starts: Some(1),
+                expires: height + self.random.random_range(200..2_000),
+                ..call
+            },
+            _ => call,
+        }
+    }
+
+    fn call(&mut self, kind: Kind) -> (Account, String) {
+        let from = match kind {
+            Kind::Mixed => {
+                let (call, accounts) = (self.traffic.next_call(), self.traffic.accounts());
+                return (accounts[call.sender()].clone(), call.to_json(accounts));
+            }
+            Kind::Hot | Kind::Padded => self.traffic.sampled()[1].clone(),
+            Kind::Releases => self.turn(|maker| &mut maker.holder, |account| !account.holds.is_empty()),
+            _ => self.cold(),
+        };
+        let id = self.random.random_range(1u64 << 40..1 << 60).to_string();
+        let mut hold = |letters: &[u8], length| {
+            let letter = |_| char::from(letters[self.random.random_range(0..letters.len())]);
+            let memo = String::from_iter((0..length).map(letter));
+            json!({"place_hold": {"account": from.id, "hold": id, "amount": "1", "memo": memo}}).to_string()
+        };
+        let call = match kind {
+            Kind::Holds => hold(b"0", 0),
+            Kind::Memos => hold(b"0123456789abcdef", 600),
+            Kind::BigMemos => hold(b"0123456789abcdef", 16_000),
+            Kind::Escapes => hold(b"\n\r\t\"\\", 16_000),
+            Kind::Transfers | Kind::LongLived | Kind::Mixed => transfer(&from.id, &self.cold().id, 1),
+            Kind::Hot => transfer(&from.id, &self.traffic.sampled()[2].id, 1),
+            Kind::Padded => " ".repeat(30_000) + &transfer(&from.id, &self.traffic.sampled()[2].id, 1),
+            Kind::Failing => transfer(&from.id, &self.cold().id, 1 << 62),
+            Kind::Missing => transfer(&from.id, &id, 1),
+            Kind::Opens => json!({"open": {"account": id}}).to_string(),
+            Kind::Releases => {
+                let hold = from.holds.first().map_or(id, u64::to_string);
+                json!({"release_hold": {"account": from.id, "hold": hold}}).to_string()
+            }
+            Kind::Batches => {
+                let one = |_| json!({"from": from.id, "to": self.cold().id, "amount": "1"});
+                json!({"batch": {"transfers": Vec::from_iter((0..16).map(one))}}).to_string()
+            }
+        };
+        (from, call)
+    }
+
+    fn cold(&mut self) -> Account {
+        self.turn(|maker| &mut maker.next, |_| true)
+    }
+
+    /// The next account that `suits`, or else the last that was tried. The first has the most holds, and is left out.
+    fn turn(&mut self, cursor: fn(&mut Self) -> &mut usize, suits: fn(&Account) -> bool) -> Account {
+        let count = self.traffic.sampled().len() - 1;
+        let start = *cursor(self);
+        let is_found = |at: &usize| suits(&self.traffic.sampled()[1 + at % count]);
+        let found = (start..start + count).find(is_found).unwrap_or(start);
+        *cursor(self) = found + 1;
+        self.traffic.sampled()[1 + found % count].clone()
+    }
+}
