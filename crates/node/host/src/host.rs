@@ -55,8 +55,8 @@ enum Running<T: Send + 'static> {
 impl Host {
     /// Runs `main` on a new tokio runtime, and ends every task when it returns.
     ///
-    /// Starting flushes the whole filesystem that holds the folder, and waits while another process
-    /// holds that folder. A panic in any task of this host ends the others and is raised here.
+    /// Starting calls `syncfs` on the folder, which the daemon narrows to a node's own files, and waits while
+    /// another process holds that folder. A panic in any task of this host ends the others and is raised here.
     pub fn run<F: Future>(config: HostConfig, main: impl FnOnce(Host) -> F) -> F::Output {
         // Connections have their own timeouts, which count silence rather than whole messages.
         let settings = commonware_runtime::tokio::Config::new()

@@ -1,5 +1,6 @@
 //! The process around a node: its threads, log, API and signals, and how it starts itself again after a fault.
 
+mod flush;
 mod log;
 mod modules;
 mod process;

@@ -50,6 +50,7 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
     }
     rayon::ThreadPoolBuilder::new().num_threads(home.config().threads).build_global()?;
     restart::on_panic(home);
+    crate::flush::cover(home);
 
     let threads = rayon::current_num_threads().min(ASYNC_THREADS);
     // Clients have threads of their own, so that a flood of requests delays no block or vote.

@@ -30,6 +30,7 @@ pub fn status(status: &Status) -> String {
     rows.extend(migration(&status.migration));
     rows.extend(status.upgrade.as_ref().map(pending));
     rows.extend(protocol(&status.rules));
+    rows.extend(status.machines.as_ref().map(|it| row("machines", it)));
     rows.push(node(&status.node));
     rows.join("\n")
 }
