@@ -286,7 +286,7 @@ const PROTOCOL_5: Rules = Rules {
 /// Not released yet, so its rules and its fingerprint may still change.
 const PROTOCOL_6: Rules = Rules {
     version: 6,
-    fingerprint: "5921bff27675ebbd8cad4c54d3009699cc0737d74ed53acbfd897e1fe23803ec",
+    fingerprint: "d9c497dc0c342f02246d2d1b88e49320a7aacaabf57b1d9bc37569dcc7d4e44c",
     raises_itself: true,
     has_one_payment_identity: true,
     voids_twin_calls: true,

@@ -27,7 +27,7 @@ struct Options {
     #[arg(long, default_value_t = 40_000)]
     transfers: u64,
     /// The blocks of each kind
-    #[arg(long, default_value_t = 3)]
+    #[arg(long, default_value_t = 5)]
     blocks: usize,
     /// The kinds of call [default: all]
     #[arg(long, value_delimiter = ',')]
@@ -39,6 +39,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     rayon::ThreadPoolBuilder::new().num_threads(options.threads).build_global()?;
     let code = options.code.map(fs::read).transpose()?;
     let mut bench = Bench::open(&options.snapshot, &options.scratch, code.as_deref())?;
+    bench.warm(2 * options.transfers * STANDARD_TRANSFER)?;
     let kinds = if options.kinds.is_empty() { Kind::value_variants() } else { &options.kinds };
     // The kinds take turns, so a change in the machine's speed falls on all alike.
     for &kind in kinds.iter().cycle().take(kinds.len() * options.blocks) {

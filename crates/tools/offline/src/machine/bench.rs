@@ -72,6 +72,11 @@ impl Bench {
         Ok(Self { state, store, history, maker, _folder: folder })
     }
 
+    /// Runs a block that is not timed, as a node warms its caches and its heap at its start.
+    pub fn warm(&mut self, weight: u64) -> Result<(), Error> {
+        self.blocks(Kind::Transfers, weight, 1).map(drop)
+    }
+
     /// Runs `count` blocks that each have about this `weight`.
     pub fn blocks(&mut self, kind: Kind, weight: u64, count: usize) -> Result<Vec<Cost>, Error> {
         let started = Instant::now();

@@ -4,6 +4,7 @@ use crate::traffic::{Account, Traffic, transfer};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
+use std::collections::VecDeque;
 use stepwise_types::{Height, Nonce, Transaction};
 
 /// What all the calls of a block are.
@@ -25,7 +26,7 @@ pub enum Kind {
     Opens,
     /// New holds.
     Holds,
-    /// Releases of stored holds.
+    /// Releases of the holds that earlier blocks have placed.
     Releases,
     /// New holds with memos of 600 bytes.
     Memos,
@@ -43,14 +44,14 @@ pub enum Kind {
 pub(super) struct Maker {
     traffic: Traffic,
     next: usize,
-    /// The next account that may have a hold to release.
-    holder: usize,
+    /// The holds that it has placed and not released.
+    placed: VecDeque<(Account, String)>,
     random: ChaCha8Rng,
 }
 
 impl Maker {
     pub fn new(traffic: Traffic) -> Self {
-        Self { traffic, next: 0, holder: 0, random: ChaCha8Rng::seed_from_u64(1) }
+        Self { traffic, next: 0, placed: VecDeque::new(), random: ChaCha8Rng::seed_from_u64(1) }
     }
 
     /// An unsigned call for the block after `height`.
@@ -68,16 +69,19 @@ impl Maker {
     }
 
     fn call(&mut self, kind: Kind) -> (Account, String) {
-        let from = match kind {
+        let id = self.random.random_range(1u64 << 40..1 << 60).to_string();
+        let (from, id) = match kind {
             Kind::Mixed => {
                 let (call, accounts) = (self.traffic.next_call(), self.traffic.accounts());
                 return (accounts[call.sender()].clone(), call.to_json(accounts));
             }
-            Kind::Hot | Kind::Padded => self.traffic.sampled()[1].clone(),
-            Kind::Releases => self.turn(|maker| &mut maker.holder, |account| !account.holds.is_empty()),
-            _ => self.cold(),
+            Kind::Hot | Kind::Padded => (self.traffic.sampled()[1].clone(), id),
+            Kind::Releases => self.placed.pop_front().unwrap_or_else(|| (self.cold(), id)),
+            _ => (self.cold(), id),
         };
-        let id = self.random.random_range(1u64 << 40..1 << 60).to_string();
+        if kind == Kind::Holds {
+            self.placed.push_back((from.clone(), id.clone()));
+        }
         let mut hold = |letters: &[u8], length| {
             let letter = |_| char::from(letters[self.random.random_range(0..letters.len())]);
             let memo = String::from_iter((0..length).map(letter));
@@ -94,10 +98,7 @@ impl Maker {
             Kind::Failing => transfer(&from.id, &self.cold().id, 1 << 62),
             Kind::Missing => transfer(&from.id, &id, 1),
             Kind::Opens => json!({"open": {"account": id}}).to_string(),
-            Kind::Releases => {
-                let hold = from.holds.first().map_or(id, u64::to_string);
-                json!({"release_hold": {"account": from.id, "hold": hold}}).to_string()
-            }
+            Kind::Releases => json!({"release_hold": {"account": from.id, "hold": id}}).to_string(),
             Kind::Batches => {
                 let one = |_| json!({"from": from.id, "to": self.cold().id, "amount": "1"});
                 json!({"batch": {"transfers": Vec::from_iter((0..16).map(one))}}).to_string()
@@ -106,17 +107,10 @@ impl Maker {
         (from, call)
     }
 
+    /// The next account. The first has the most holds, and is left out.
     fn cold(&mut self) -> Account {
-        self.turn(|maker| &mut maker.next, |_| true)
-    }
-
-    /// The next account that `suits`, or else the last that was tried. The first has the most holds, and is left out.
-    fn turn(&mut self, cursor: fn(&mut Self) -> &mut usize, suits: fn(&Account) -> bool) -> Account {
-        let count = self.traffic.sampled().len() - 1;
-        let start = *cursor(self);
-        let is_found = |at: &usize| suits(&self.traffic.sampled()[1 + at % count]);
-        let found = (start..start + count).find(is_found).unwrap_or(start);
-        *cursor(self) = found + 1;
-        self.traffic.sampled()[1 + found % count].clone()
+        let others = &self.traffic.sampled()[1..];
+        self.next = (self.next + 1) % others.len();
+        others[self.next].clone()
     }
 }
