@@ -3,13 +3,9 @@
 import json
 
 import pytest
-from harness import attempt, eventually, fetch
+from harness import attempt, eventually
 
 OPERATORS = "--key=net/operators"
-
-
-def status(api):
-    return json.loads(fetch(f"{api}/v1/status") or "{}")
 
 
 def test_a_new_chain_carries_a_payday_whatever_its_machines(shared_devnet):
@@ -24,7 +20,9 @@ def test_a_motion_changes_the_capacity_and_node_ready_holds_the_machine_against_
 
     assert devnet.run("status")["capacity"] == 900
     assert "capacity is 900 transfers" in eventually("a check", machine)["detail"]
-    refused = attempt("upgrade", "capacity", 1, "--height=+50", "--node", devnet.apis[0], "--out=unused.json")
+    refused = attempt(
+        "upgrade", "capacity", 1, "--height=+50", "--node", devnet.apis[0], OPERATORS, cwd=devnet.folder
+    )
     assert refused.returncode != 0 and "the capacity must be from" in refused.stderr
 
     devnet.run("upgrade", "capacity", 2500, "--height=100000", OPERATORS)
@@ -33,7 +31,8 @@ def test_a_motion_changes_the_capacity_and_node_ready_holds_the_machine_against_
     assert devnet.run("upgrade", "status")["capacity_change"]["ending"] == "cancelled"
 
     devnet.run("upgrade", "capacity", 150, "--height=+30", OPERATORS)
-    eventually("the change", lambda: all(status(api).get("capacity") == 150 for api in devnet.apis))
+    for node in range(4):
+        devnet.status_when("the change", lambda status: status["capacity"] == 150, node)
 
 
 def test_a_capacity_that_no_block_can_hold_founds_nothing(tmp_path):

@@ -46,7 +46,7 @@ fn reached(folders: &[PathBuf], devices: &BTreeSet<u64>) -> BTreeSet<PathBuf> {
 
 /// Flushes the covered folders and the library's own, as far as they share a filesystem with that or with the home.
 fn flush(own: PathBuf) -> io::Result<()> {
-    let folders = [&[own], FOLDERS.get().map_or(&[][..], Vec::as_slice)].concat();
+    let folders = Vec::from_iter([own].into_iter().chain(FOLDERS.get().into_iter().flatten().cloned()));
     let devices = folders.iter().take(2).map(|it| Ok(fs::metadata(it)?.dev())).collect::<io::Result<_>>()?;
     let sync = |path: &PathBuf| {
         use io::ErrorKind::{InvalidInput, NotFound, PermissionDenied, ReadOnlyFilesystem};

@@ -41,7 +41,7 @@ fn two_cores_carry_a_payday() {
 fn propose(chain: &mut Chain, capacity: u64, ready: u8) -> u64 {
     let (height, sequence) = (chain.state.height() + 6, chain.state.system().ballots.sequence);
     assert_eq!(chain.decide(Action::Capacity(CapacityChange { capacity, height })), None);
-    assert_eq!(chain.govern(chain.ready_for(sequence, 0..ready)), ready.into());
+    assert_eq!(chain.govern(chain.ready_for(sequence, 0..ready)), usize::from(ready));
     height
 }
 

@@ -90,6 +90,7 @@ fn perform(command: Command, output: Output) -> anyhow::Result<()> {
         format!("ledger root  {ledger_root}"),
         format!("code         {code_hash}"),
         format!("terms        {}", serde_json::to_string(params)?),
+        format!("capacity     {}", stepwise_types::capacity::minimum_machine(params.capacity())),
         format!("chain        {}", genesis.chain_id()),
     ]);
     output.print(&json!({ "chain_id": genesis.chain_id(), "charter": charter }), lines.join("\n"))
