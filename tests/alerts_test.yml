@@ -74,6 +74,14 @@ tests:
         exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseOverBudget", alertstate="firing", instance="bad", severity="warning"}'}]
   - interval: 1m
     input_series:
+      - {series: 'stepwise_blown_fuses_total{instance="bad"}', values: 0x10 1x10 3x10}
+      - {series: 'stepwise_blown_fuses_total{instance="good"}', values: 7x30}
+    promql_expr_test:
+      - expr: ALERTS{alertname="StepwiseFuseBlown", alertstate="firing"}
+        eval_time: 30m
+        exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseFuseBlown", alertstate="firing", instance="bad", severity="warning"}'}]
+  - interval: 1m
+    input_series:
       - {series: 'stepwise_disk_free_bytes{instance="bad"}', values: 400000000000x30}
       - {series: 'stepwise_disk_bytes{instance="bad"}', values: 900000000000x30}
       - {series: 'stepwise_disk_free_bytes{instance="good"}', values: 500000000000x30}

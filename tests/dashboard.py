@@ -19,7 +19,7 @@ DESK, PHONE = {"width": 1120, "height": 700}, {"width": 360, "height": 700}
 OPERATORS = "--key=net/operators"
 
 # A busy machine brings these about at any time.
-INCIDENTAL = {"over-budget", "blocks-late", "payments-slowed", "no-margin", "not-voting"}
+INCIDENTAL = {"over-budget", "blown-fuse", "blocks-late", "payments-slowed", "no-margin", "not-voting"}
 
 expect.set_options(timeout=HANG_SECONDS * 1000)
 

@@ -51,6 +51,12 @@ groups:
         annotations:
           summary: Blocks take this node longer than the budget
           runbook: docs/operate/alerts.md#stepwiseoverbudget
+      - alert: StepwiseFuseBlown
+        expr: increase(stepwise_blown_fuses_total[1h]) > 1
+        labels: {severity: warning}
+        annotations:
+          summary: This node could not fill its blocks in half the budget
+          runbook: docs/operate/alerts.md#stepwisefuseblown
       - alert: StepwiseDiskLow
         expr: stepwise_disk_free_bytes < stepwise_disk_bytes / 2 + 2^30
         for: 10m

@@ -222,4 +222,6 @@ pub struct Health {
     pub carries: Option<u64>,
     /// Blocks over the budget since the process started, apart from catching up.
     pub over_budget_blocks: u64,
+    /// The blocks that it led, and stopped building at half the budget.
+    pub blown_fuses: u64,
 }

@@ -137,6 +137,7 @@ impl Node {
             unarchived_blocks: chain.data().and_then(Data::unarchived_blocks),
             archive_gap_blocks: chain.data().and_then(Data::archive_gap_blocks),
             over_budget_blocks: work.over_budget_blocks(),
+            blown_fuses: work.blown_fuses(),
         }
     }
 

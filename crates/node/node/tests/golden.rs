@@ -40,3 +40,12 @@ fn a_recorded_fault_is_pinned() {
     assert_eq!(serde_json::to_string(&halt).unwrap(), text);
     assert_eq!(serde_json::from_str::<Halt>(text).unwrap(), halt);
 }
+
+/// A leader of 0.8.0 takes `floor` steps beside up to `transactions` calls. Its own reports list each step.
+#[test]
+fn a_report_means_the_same_to_release_0_8_0() {
+    let capacity = Capacity { transactions: 40_000, floor: 90, beside_step: Vec::new() };
+    assert_eq!(Report::new(7, 90, 40_000), Report { height: 7, time_ms: 0, capacity });
+    let capacity = Capacity { transactions: 21_000, floor: 2, beside_step: vec![21_000, 20_000, 19_000] };
+    assert_eq!(Report { height: 7, time_ms: 0, capacity }.ready(), 3);
+}

@@ -21,9 +21,11 @@ pub fn of(app: &App, migration: &Migration) -> Option<Limit> {
         Limiter::Slow(key) => {
             (LimitedBy::SlowValidator, Some(key), " limits the pace: it is slower than the others.")
         }
-        Limiter::CatchingUp(key) => {
-            (LimitedBy::CatchingUp, Some(key), " limits the pace until it has caught up.")
-        }
+        Limiter::CatchingUp(key) => (
+            LimitedBy::CatchingUp,
+            Some(key),
+            " limits the pace until it has caught up, or has been silent for ten blocks.",
+        ),
         Limiter::Nobody => {
             (LimitedBy::Nobody, None, "The sweep runs at the validators' speed, and none holds it back.")
         }

@@ -53,9 +53,7 @@ impl Metrics {
 
     pub fn observe_block(&self, work: &Work) {
         self.staging.inc_by(work.staging.as_secs_f64());
-        if !work.catching_up {
-            self.block_work.observe(work.total().as_secs_f64());
-        }
+        self.block_work.observe((work.total() + work.recovery).as_secs_f64());
     }
 
     /// The page to serve. `status` is absent while the node refuses clients.
@@ -64,7 +62,7 @@ impl Metrics {
         registry.register("http_requests", "Requests answered", self.answers.clone());
         registry.register(
             "block_work_seconds",
-            "Wall time per block, apart from catching up",
+            "Wall time per block, with its wait for staging",
             self.block_work.clone(),
         );
         registry.register("staging_seconds", "Processor time of staging", self.staging.clone());
@@ -88,6 +86,8 @@ fn register_node(registry: &mut Registry, node: &NodeStatus) {
     registry.register("build", "The program's version", Info::new([("version", node.version.clone())]));
     let over_budget = ConstCounter::new(node.over_budget_blocks);
     registry.register("over_budget_blocks", "Blocks that took longer than the budget", over_budget);
+    let blown = ConstCounter::new(node.blown_fuses);
+    registry.register("blown_fuses", "Blocks that this node stopped building at half the budget", blown);
     let flag = |is_set: bool| Some(f64::from(u8::from(is_set)));
     let count = |count: u64| Some(count as f64);
     let gauges = [

@@ -142,6 +142,7 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
         clock_trouble,
         time_guess,
         over_budget_blocks: health.over_budget_blocks,
+        blown_fuses: health.blown_fuses,
         validators: health.epoch.validators.len(),
         peers: health.voters.len(),
         connected_peers: health.peers,

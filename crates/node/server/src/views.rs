@@ -305,6 +305,7 @@ pub fn work(work: Work) -> api::Work {
         staging_ms: milliseconds(work.staging),
         recovery_ms: milliseconds(work.recovery),
         led: work.led,
+        blew_fuse: work.blew_fuse,
         catching_up: work.catching_up,
     }
 }

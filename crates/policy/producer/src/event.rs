@@ -2,7 +2,7 @@
 
 use crate::{Done, Job, Work, pace::Update};
 use std::sync::{Arc, mpsc::Receiver};
-use stepwise_engine::{Fault, Stager, State, size};
+use stepwise_engine::{Fault, Stager, State};
 use stepwise_types::{Block, Hash, Header, Height, PublicKey, Seal, Transaction, governance::Message};
 
 /// Pairs an answer with its request. The driver chooses it.
@@ -12,11 +12,9 @@ pub type Ticket = u64;
 pub enum Event {
     /// The node continues from this durable state, and every fork is forgotten. The stager is of its store.
     Start(State, Stager),
-    /// One of the last blocks up to that state held so many calls. They are all that a restart leaves of the traffic before it.
-    Carried(u32),
     /// Time has passed, and blocks are known to be final up to this height. It is due several times in a budget.
     Tick(Height),
-    /// The node has read its state into memory. After the first time it measures itself again.
+    /// The node has read its state into memory.
     Warmed,
     /// Another validator has said something on the pace link.
     Heard(PublicKey, Update),
@@ -29,8 +27,8 @@ pub enum Event {
 /// What a driver may ask for. Requests are served in order, but for `Prepare`, which gives way to all,
 /// and for those whose block waits until its steps are staged.
 pub enum Request {
-    /// Adopts what is staged on an executed block, as far as it fits in its child, and says what this node can
-    /// take. It is due [`crate::pace::preparing_time`] before the slot. Gives [`Answer::Prepared`].
+    /// Adopts what is staged on an executed block, as far as it fits in its child, and reports that.
+    /// It is due [`crate::pace::preparing_time`] before the slot. Gives [`Answer::Prepared`].
     Prepare {
         /// That block.
         parent: Hash,
@@ -67,24 +65,9 @@ pub struct Offer {
 }
 
 /// Transactions that a block takes after the offered ones, if it has room. They would otherwise wait for a whole slot.
-pub struct Late {
-    /// How many the sweep should leave room for.
-    pub expected: u32,
-    /// In order, with their signatures checked. The leader never waits for one, and hangs up when it takes no more.
-    pub batches: Receiver<Vec<Transaction>>,
-}
-
-impl Late {
-    /// What has arrived each time, until nothing has or there are `most` common calls in all.
-    pub(crate) fn up_to(self, mut most: u64) -> impl Iterator<Item = Vec<Transaction>> {
-        std::iter::from_fn(move || {
-            let mut batch = Vec::from_iter(self.batches.try_iter().flatten().take(most as usize));
-            size::truncate(&mut batch, most);
-            most = most.saturating_sub(size::in_calls(&batch));
-            Some(batch).filter(|batch| !batch.is_empty())
-        })
-    }
-}
+///
+/// They come in order, with their signatures checked. The leader never waits for one, and hangs up when it takes no more.
+pub type Late = Receiver<Vec<Transaction>>;
 
 /// What a driver must do, or know.
 pub enum Output {

@@ -4,19 +4,29 @@ use crate::{
     Built, Commit, Disagreement, Effort, Machine, Offer, Work,
     forks::Fork,
     machine::timed,
-    pace::{Limiter, Measured, Orders, Pace, Probe, Step},
-    probe::probe,
+    pace::{Limiter, fuse, sweep_fuse},
     sift::{Parts, sift},
     staging::{Aim, Piece, stage},
 };
-use std::{iter, sync::Arc, time::Duration};
+use std::{
+    iter,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use stepwise_engine::{
-    Applied, ApplyError, Draft, DueShare, Fault, Signatures, Staged, Stager, State, Unbuilt, size, weight,
+    Applied, ApplyError, Draft, DueShare, Fault, Signatures, Staged, Stager, State, Unbuilt, WriteLimit,
+    weight,
 };
 use stepwise_types::{Block, Hash, Seal};
 
 /// A job that runs steps ahead ends after this long, so that a proposal does not wait for many.
 const SLICE: Duration = Duration::from_millis(20);
+
+/// Scheduled calls get one of this many parts of a block, however many payments wait.
+const DUE_PARTS: u64 = 10;
 
 /// Work that may block.
 pub struct Job(pub(crate) Box<Task>);
@@ -25,11 +35,11 @@ pub struct Job(pub(crate) Box<Task>);
 pub struct Done(pub(crate) Box<Result<Outcome, Fault>>);
 
 pub(crate) enum Task {
-    Probe(State, u64),
     /// Starts the draft on a block.
     Open(State, Stager),
-    Prepare(Ahead, Pace, Unstaged),
-    Build(Ahead, Offer, Orders),
+    Prepare(Ahead, Unstaged),
+    /// Builds a block with so many steps.
+    Build(Ahead, Offer, u32),
     Screen(Ahead, Screening, Unstaged),
     Run {
         ahead: Ahead,
@@ -43,7 +53,6 @@ pub(crate) enum Task {
 }
 
 pub(crate) enum Outcome {
-    Probed(Probe),
     Drafted(Ahead),
     /// No more steps are wanted now. It comes with how many are staged.
     Prepared(Ahead, Staged),
@@ -52,7 +61,8 @@ pub(crate) enum Outcome {
     /// The block's steps are not staged yet.
     Waits(Ahead),
     Ran(Ahead, Result<Executed, Disagreement>),
-    Stored(State, Work, Measured),
+    /// It comes with the count of the block's transactions.
+    Stored(State, Work, usize),
     NotStored,
     /// A staged file was damaged after the final block had adopted from it.
     Spoiled(Arc<Block>, Option<Seal>),
@@ -81,13 +91,20 @@ pub(crate) struct Ahead {
     pub parent: Hash,
     pub draft: Draft,
     stager: Stager,
-    pub steps: Vec<Step>,
+    steps: Vec<Step>,
+    /// Whether a call or a query waits for the first step, and whether that can be staged.
+    pub is_awaited: bool,
+    pub can_be_staged: bool,
     /// Whether all the steps that are wanted have run.
     pub is_ready: bool,
-    /// Whether the parent has left records that were due.
-    pub has_overdue: bool,
     /// The time that starting the draft took, and checking its staged files.
     opening: Duration,
+}
+
+/// What one step took, and about what it adds to the commit.
+struct Step {
+    time: Duration,
+    bytes: u64,
 }
 
 /// A block's result, and what it has cost so far.
@@ -96,11 +113,7 @@ pub(crate) struct Executed {
     pub work: Work,
     /// The rule that left no room for another step, if one did.
     pub bound: Option<Limiter>,
-    is_enactment: bool,
-    adopted_steps: u64,
     sweep_bytes: u64,
-    /// The part of the execution that came before the roots, unless this node led.
-    running: Option<Duration>,
 }
 
 /// A final block on its way to the disk.
@@ -108,8 +121,6 @@ pub(crate) struct Storing {
     pub block: Arc<Block>,
     pub seal: Option<Seal>,
     pub executed: Executed,
-    pub planned_calls: u32,
-    pub calls_per_block: u32,
     /// The parent's draft, which no block needs any more.
     pub spent: Option<Ahead>,
 }
@@ -123,13 +134,9 @@ impl Job {
     /// Does the work.
     pub fn run(self, machine: &dyn Machine) -> Done {
         Done(Box::new(match *self.0 {
-            // A real fault is for the block that needs the page.
-            Task::Probe(state, round) => {
-                Ok(probe(&state, round, machine).map_or(Outcome::Nothing, Outcome::Probed))
-            }
             Task::Open(state, stager) => Ahead::open(&state, stager, machine).map(Outcome::Drafted),
-            Task::Prepare(ahead, pace, unstaged) => ahead.prepare(&pace, unstaged, machine),
-            Task::Build(ahead, offer, orders) => ahead.build(offer, orders, machine),
+            Task::Prepare(ahead, unstaged) => ahead.prepare(unstaged, machine),
+            Task::Build(ahead, offer, steps) => ahead.build(offer, steps, machine),
             Task::Screen(ahead, screening, unstaged) => ahead.screen(screening, unstaged, machine),
             Task::Run { ahead, block, is_final, unstaged } => ahead.run(&block, is_final, unstaged, machine),
             Task::Commit(storing) => Ok(storing.commit(machine)),
@@ -145,14 +152,23 @@ impl Job {
 impl Ahead {
     fn open(state: &State, stager: Stager, machine: &dyn Machine) -> Result<Self, Fault> {
         let (draft, opening) = timed(machine, || state.draft());
-        let (parent, draft) = (state.header().hash(), draft?.adopting(&stager));
-        let has_overdue = !state.due_by(state.header().time_ms)?.is_empty();
-        Ok(Self { parent, draft, stager, steps: Vec::new(), is_ready: false, has_overdue, opening })
+        let (parent, draft) = (state.header().hash(), draft?.adopting(&stager).within_limits());
+        let (is_awaited, can_be_staged) = (draft.is_awaited(), draft.next_can_be_staged());
+        Ok(Self {
+            parent,
+            draft,
+            stager,
+            steps: Vec::new(),
+            is_awaited,
+            can_be_staged,
+            is_ready: false,
+            opening,
+        })
     }
 
-    fn prepare(mut self, pace: &Pace, unstaged: Unstaged, machine: &dyn Machine) -> Result<Outcome, Fault> {
-        let end = machine.now() + SLICE;
-        while self.draft.can_step() && pace.wants_step(&self.steps) && !self.must_wait(unstaged) {
+    fn prepare(mut self, unstaged: Unstaged, machine: &dyn Machine) -> Result<Outcome, Fault> {
+        let (end, limits) = (machine.now() + SLICE, self.draft.parent().limits());
+        while self.draft.can_step() && self.has_room(&limits, unstaged) && !self.must_wait(unstaged) {
             if machine.now() >= end {
                 return Ok(Outcome::Drafted(self));
             }
@@ -161,6 +177,23 @@ impl Ahead {
         self.is_ready = true;
         let staged = self.stager.staged(self.draft.parent());
         Ok(Outcome::Prepared(self, staged))
+    }
+
+    /// Whether another step is within the limits and the fuse. The first always is.
+    fn has_room(&self, limits: &weight::Limits, unstaged: Unstaged) -> bool {
+        let (draft, params) = (&self.draft, self.draft.parent().params());
+        let (weight, limit) = match unstaged == Unstaged::Waits && draft.next_can_be_staged() {
+            true => (draft.adopted_weight() + draft.unstaged_weight(), limits.sweep),
+            false => (draft.unstaged_weight(), limits.unstaged),
+        };
+        self.steps.is_empty()
+            || weight + params.step_weight <= limit && time(&self.steps) < sweep_fuse(params)
+    }
+
+    /// The steps that have run within the fuse, and the first in any case.
+    pub fn ready(&self) -> u32 {
+        let is_over = self.steps.len() > 1 && time(&self.steps) > sweep_fuse(self.draft.parent().params());
+        self.steps.len() as u32 - u32::from(is_over)
     }
 
     fn screen(
@@ -199,20 +232,11 @@ impl Ahead {
     /// Runs and times one more step.
     fn step(&mut self, machine: &dyn Machine) -> Result<(), Fault> {
         let (draft, start) = (&mut self.draft, machine.now());
-        let (is_awaited, written, unstaged) =
-            (draft.is_awaited(), draft.written_bytes(), draft.unstaged_weight());
-        let is_unstageable = !draft.next_can_be_staged();
+        let (written, unstaged) = (draft.written_bytes(), draft.unstaged_weight());
         draft.step()?;
-        let unstaged_weight = draft.unstaged_weight().saturating_sub(unstaged);
-        machine.charge(Effort::Step { unstaged_weight });
-        self.steps.push(Step {
-            time: machine.now().saturating_sub(start),
-            bytes: draft.written_bytes().saturating_sub(written),
-            is_adopted: unstaged_weight < draft.parent().params().step_weight / 2,
-            is_unstageable,
-            is_awaited,
-            is_enactment: draft.enacts(),
-        });
+        machine.charge(Effort::Step { unstaged_weight: draft.unstaged_weight().saturating_sub(unstaged) });
+        let bytes = draft.written_bytes().saturating_sub(written);
+        self.steps.push(Step { time: machine.now().saturating_sub(start), bytes });
         Ok(())
     }
 
@@ -222,24 +246,30 @@ impl Ahead {
         self.steps.truncate(self.draft.steps() as usize);
     }
 
-    fn build(mut self, offer: Offer, orders: Orders, machine: &dyn Machine) -> Result<Outcome, Fault> {
+    fn build(mut self, offer: Offer, steps: u32, machine: &dyn Machine) -> Result<Outcome, Fault> {
         self.drop_spoiled(machine);
-        let Offer { time_ms, governance, mut transactions, late, .. } = offer;
-        let most = u64::from(orders.plan.transactions.max(orders.plan.room));
-        let late = late.filter(|_| size::in_calls(&transactions) <= orders.plan.transactions.into());
-        size::truncate(&mut transactions, orders.plan.transactions.into());
-        let late = late.map(|late| late.up_to(most - size::in_calls(&transactions))).into_iter().flatten();
-        let steps = self.draft.leaving_room(orders.plan.steps, orders.weight);
-        let start = machine.now();
-        let in_time = || machine.now() < start + orders.deadline;
-        let due_ns = orders.due_time.as_nanos().max(1);
+        let Offer { time_ms, governance, transactions, late, .. } = offer;
+        let late = iter::from_fn(move || {
+            Some(Vec::from_iter(late.as_ref()?.try_iter().flatten())).filter(|batch| !batch.is_empty())
+        });
+        let (parent, steps) = (self.draft.parent(), steps.min(self.draft.steps()));
+        let swept = time(&self.steps[..steps as usize]).min(sweep_fuse(parent.params()));
+        let (start, allowed, blew_fuse) =
+            (machine.now(), fuse(parent.params()) - swept, AtomicBool::new(false));
+        let spent = || machine.now().saturating_sub(start);
+        let in_time = || {
+            blew_fuse.fetch_or(spent() >= allowed, Relaxed);
+            !blew_fuse.load(Relaxed)
+        };
+        // Scheduled calls also get half of what payments leave, and they leave payments half of the time.
+        let (limit, waiting) = (parent.limits().calls, transactions.iter().map(weight::least_of).sum());
         let due = DueShare {
-            weight: orders.due_calls * weight::of_typical_transaction(self.draft.parent().rules()),
-            bytes: orders.due_bytes,
-            time_used: &|| (machine.now().saturating_sub(start).as_nanos() * 1000 / due_ns) as u64,
+            weight: limit / DUE_PARTS + limit.saturating_sub(waiting) / 2,
+            bytes: u64::MAX,
+            time_used: &|| (spent().as_nanos() * 2000 / allowed.as_nanos().max(1)) as u64,
         };
         let limits = |has_due: bool| {
-            (&in_time as &(dyn Fn() -> bool + Sync), orders.write_limit, has_due.then_some(due))
+            (&in_time as &(dyn Fn() -> bool + Sync), WriteLimit::NONE, has_due.then_some(due))
         };
         let whole = self.draft.propose_with_late(
             steps,
@@ -273,14 +303,15 @@ impl Ahead {
         machine.charge(Effort::Calls(calls));
         machine.charge(Effort::Roots(calls));
 
-        let work = Work { execution: machine.now().saturating_sub(start), led: true, ..Work::default() };
+        let work =
+            Work { execution: spent(), led: true, blew_fuse: blew_fuse.load(Relaxed), ..Work::default() };
         let built = Built {
             block: proposal.block,
             state: proposal.applied.state.clone(),
             set_aside: proposal.set_aside,
             bug,
         };
-        let executed = self.account(proposal.applied, work, None);
+        let executed = self.account(proposal.applied, work);
         Ok(Outcome::Built(self, executed, built))
     }
 
@@ -291,7 +322,7 @@ impl Ahead {
         unstaged: Unstaged,
         machine: &dyn Machine,
     ) -> Result<Outcome, Fault> {
-        // If the draft ran them itself, the pace would learn that time as the cost of calls.
+        // If the draft ran them itself, their time would count as that of the calls.
         if !self.advance(block.header.sweep_steps, unstaged, machine)? {
             return Ok(Outcome::Waits(self));
         }
@@ -316,11 +347,8 @@ impl Ahead {
         let calls = block.body.transactions.len() as u64;
         let unchecked = Arc::new(Signatures::new(*self.draft.parent().chain_id(), block.clone()));
         machine.foresee(&unchecked);
-        let (start, mut running) = (machine.now(), None);
-        let applied = self.draft.apply_signed(block, || {
-            machine.charge(Effort::Calls(calls));
-            running = Some(machine.now().saturating_sub(start));
-        });
+        let start = machine.now();
+        let applied = self.draft.apply_signed(block, || machine.charge(Effort::Calls(calls)));
         machine.charge(Effort::Roots(calls));
         let execution = machine.now().saturating_sub(start);
         let (is_signed, signatures) = timed(machine, || {
@@ -330,33 +358,28 @@ impl Ahead {
         if !is_signed && !matches!(applied, Err(ApplyError::Fault(Fault::Store(_)))) {
             return Err(ApplyError::Invalid("a transaction's signature does not hold".to_owned()));
         }
-        Ok(self.account(applied?, Work { signatures, execution, ..Work::default() }, running))
+        Ok(self.account(applied?, Work { signatures, execution, ..Work::default() }))
     }
 
     /// Charges a block for the steps that it took.
-    fn account(&self, applied: Applied, work: Work, running: Option<Duration>) -> Executed {
+    fn account(&self, applied: Applied, work: Work) -> Executed {
         let (taken, discarded) = self.steps.split_at(applied.state.header().sweep_steps as usize);
-        let time = |steps: &[Step]| steps.iter().map(|step| step.time).sum::<Duration>();
         let (mut sweep, mut execution) = (time(taken), work.execution);
         *if taken.is_empty() { &mut execution } else { &mut sweep } += self.opening;
         Executed {
             bound: self.bound(&applied),
             applied,
             work: Work { sweep, execution, discarded: time(discarded), ..work },
-            is_enactment: self.draft.enacts(),
-            adopted_steps: taken.iter().filter(|step| step.is_adopted).count() as u64,
             sweep_bytes: taken.iter().map(|step| step.bytes).sum(),
-            running,
         }
     }
 
     fn bound(&self, applied: &Applied) -> Option<Limiter> {
         let (header, parent) = (applied.state.header(), self.draft.parent());
-        let typical = weight::of_typical_transaction(parent.rules()) * applied.receipts.len() as u64;
-        // A leader keeps somewhat more free for calls than they turn out to weigh.
-        let calls = typical.max(header.weight - applied.sweep_weight) / 4 * 5;
+        let calls = weight::of_typical_transaction(parent.rules()) * applied.receipts.len() as u64;
         let ceiling = applied.state.system().open_migration().and(parent.next_ceiling())?;
-        let is_heavy = !parent.has_weight_for_step(applied.sweep_weight, calls).ok()?;
+        let is_heavy = !parent.has_weight_for_step(applied.sweep_weight, calls).ok()?
+            || applied.sweep_weight + parent.params().step_weight > parent.limits().sweep;
         let is_all = header.sweep_steps == self.draft.steps() && !self.draft.can_step();
         let is_at_ceiling =
             ceiling.steps == Some(header.sweep_steps) || ceiling.items.is_some() && is_all && !is_heavy;
@@ -366,8 +389,7 @@ impl Ahead {
 
 impl Storing {
     fn commit(self, machine: &dyn Machine) -> Outcome {
-        let Self { block, seal, executed, planned_calls, calls_per_block, spent } = self;
-        let Executed { applied, work, is_enactment, adopted_steps, sweep_bytes, running, .. } = executed;
+        let Self { block, seal, executed: Executed { applied, work, sweep_bytes, .. }, spent } = self;
         drop(spent);
         if applied.staged.check().is_err() {
             return Outcome::Spoiled(block, seal);
@@ -375,31 +397,14 @@ impl Storing {
         let calls = applied.calls();
         let (uncounted, time) = timed(machine, || {
             machine.charge(Effort::Commit { calls, sweep_bytes });
-            machine.commit(Commit {
-                block: &block,
-                seal: seal.as_ref(),
-                applied: &applied,
-                is_enactment,
-                planned_calls,
-                calls_per_block,
-            })
+            machine.commit(Commit { block: &block, seal: seal.as_ref(), applied: &applied })
         });
         let Some(uncounted) = uncounted else { return Outcome::NotStored };
         let work = Work { commit: time.saturating_sub(uncounted), ..work };
-        let due = calls - applied.receipts.len() as u64;
-        let measured = Measured {
-            transactions: applied.common_calls + due,
-            due,
-            signatures: (!work.led).then_some(work.signatures),
-            execution: work.execution,
-            running,
-            weight: block.header.weight - applied.sweep_weight,
-            written_bytes: applied.written_bytes,
-            is_enactment,
-            adopted_steps,
-            sweep_bytes,
-            commit: work.commit,
-        };
-        Outcome::Stored(applied.state, work, measured)
+        Outcome::Stored(applied.state, work, applied.receipts.len())
     }
+}
+
+fn time(steps: &[Step]) -> Duration {
+    steps.iter().map(|step| step.time).sum()
 }

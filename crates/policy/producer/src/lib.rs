@@ -19,7 +19,6 @@ mod forks;
 mod job;
 mod machine;
 pub mod pace;
-mod probe;
 mod producer;
 mod sift;
 mod staging;

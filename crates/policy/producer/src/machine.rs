@@ -23,9 +23,6 @@ pub trait Machine: Sync {
     /// Hears of signatures that the job will check once it has run their block. It may spare the job some of them.
     fn foresee(&self, _signatures: &Arc<Signatures>) {}
 
-    /// Makes a small write durable, for the probe to time.
-    fn sync_disk(&self) {}
-
     /// Makes a block durable. It gives the part of its own time that went on other things, such as telling
     /// clients, or nothing after a fault, which it has reported itself.
     fn commit(&self, commit: Commit<'_>) -> Option<Duration>;
@@ -42,12 +39,6 @@ pub struct Commit<'a> {
     pub seal: Option<&'a Seal>,
     /// Its result.
     pub applied: &'a Applied,
-    /// Whether it is the first to run new code.
-    pub is_enactment: bool,
-    /// The transactions that it had time for.
-    pub planned_calls: u32,
-    /// Those that a pool can count on in the coming blocks.
-    pub calls_per_block: u32,
 }
 
 /// A piece of work, by its content alone.
@@ -71,8 +62,6 @@ pub enum Effort {
     Calls(u64),
     /// The roots after this many transactions.
     Roots(u64),
-    /// Reading and changing this many accounts at random, to measure the machine.
-    Probe(u64),
     /// A durable commit.
     Commit {
         /// The block's transactions.

@@ -8,6 +8,9 @@ use stepwise_types::Height;
 /// After failing for so many block times, the stager leaves the work to the blocks, unless the disk is at fault.
 const FAILING_SLOTS: u32 = 2;
 
+/// A slot has so many pieces at least, so that dear steps do not reach blocks in lumps.
+const LEAST_PIECES: u32 = 8;
+
 /// The background work of one open store.
 pub struct Staging {
     pub stager: Stager,
@@ -28,7 +31,7 @@ pub struct Staging {
 #[derive(Clone, Copy, PartialEq)]
 enum Activity {
     Working,
-    /// It is as far ahead as it should be.
+    /// It has staged all that it can, or that the disk has room for.
     Resting,
     /// It has failed again, and tries once more after a pause if a block waits.
     Failing,
@@ -40,9 +43,10 @@ enum Activity {
 pub(crate) struct Aim {
     /// Whether a block waits for it.
     pub is_awaited: bool,
-    /// The steps that go before all else, and those at which it rests.
+    /// The steps that go before all else.
     pub owed: u32,
-    pub lookahead: u32,
+    /// Those that it stages in a slot.
+    pub rate: u32,
 }
 
 /// One piece of the stager's work.
@@ -51,8 +55,8 @@ pub(crate) struct Piece {
     height: Height,
     was_awaited: bool,
     worked: Result<Worked, Fault>,
-    /// The weight that is staged beyond that state's cursor now.
-    staged_weight: u64,
+    /// The steps that are staged beyond that state's cursor now.
+    steps: u32,
     wall: Duration,
     processor: Duration,
 }
@@ -99,7 +103,6 @@ impl Staging {
     pub fn finish(
         &mut self,
         piece: Piece,
-        was_interrupted: bool,
         committed: Height,
         (now, slot): (Duration, Duration),
     ) -> Option<Output> {
@@ -114,7 +117,7 @@ impl Staging {
                 if is_first_failure { Activity::Working } else { Activity::Failing }
             } else if piece.height != committed {
                 Activity::Working
-            } else if piece.was_awaited || piece.staged_weight == 0 {
+            } else if piece.was_awaited || piece.steps == 0 {
                 Activity::Stuck
             } else {
                 Activity::Resting
@@ -125,8 +128,7 @@ impl Staging {
             });
         };
         self.activity = Activity::Working;
-        self.rate.observe(weight, (!was_interrupted).then_some(piece.wall));
-        self.rate.keep(piece.staged_weight.max(self.rate.weight_in(slot).unwrap_or(0)));
+        self.rate.observe(weight, piece.wall, slot);
         None
     }
 
@@ -147,20 +149,9 @@ impl Staging {
         mem::take(&mut self.spent)
     }
 
-    /// Forgets the times so far, which included a pause or the warming of the caches.
-    pub fn forget_speed(&mut self) {
-        self.rate = Rate::default();
-    }
-
-    /// Whether it has timed enough to be compared with other machines.
-    pub fn knows_speed(&self, slot: Duration) -> bool {
-        self.rate.timed() >= slot / 2
-    }
-
     /// The steps that it stages in this much time: one at least, and the highest value if it has timed none.
     pub fn steps_in(&self, time: Duration, step_weight: u64) -> u32 {
-        let steps = self.rate.weight_in(time).and_then(|weight| (weight / step_weight).try_into().ok());
-        steps.unwrap_or(u32::MAX).max(1)
+        self.rate.steps_in(time, step_weight)
     }
 }
 
@@ -168,7 +159,7 @@ impl Staging {
 pub(crate) fn stage(state: &State, stager: &Stager, aim: Aim, machine: &dyn Machine) -> Piece {
     stager.set_awaited(aim.is_awaited);
     stager.set_owed(aim.owed);
-    stager.set_lookahead(aim.lookahead);
+    stager.set_piece_steps(aim.rate / LEAST_PIECES);
     let (mut worked, mut steps) = (Ok(Worked::Idle), 0);
     let (processor, wall) = timed(machine, || {
         machine.in_background(&mut |give_way| {
@@ -179,8 +170,7 @@ pub(crate) fn stage(state: &State, stager: &Stager, aim: Aim, machine: &dyn Mach
             steps = stager.staged(state).steps;
         })
     });
-    let staged_weight = u64::from(steps) * state.params().step_weight;
-    Piece { height: state.height(), was_awaited: aim.is_awaited, worked, staged_weight, wall, processor }
+    Piece { height: state.height(), was_awaited: aim.is_awaited, worked, steps, wall, processor }
 }
 
 /// Whether the next block may sweep.

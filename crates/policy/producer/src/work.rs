@@ -17,22 +17,24 @@ pub struct Work {
     pub discarded: Duration,
     /// The processor time of staging since the block before, in the background. Not part of the total.
     pub staging: Duration,
-    /// How long the block waited for its steps to be staged. Not part of the total.
+    /// How long the block waited for its steps to be staged. Not part of the total, but it counts against the budget.
     pub recovery: Duration,
     /// Whether this node proposed the block.
     pub led: bool,
+    /// Whether it stopped building at its [fuse](crate::pace::fuse).
+    pub blew_fuse: bool,
     /// Whether it ran the block while catching up.
     pub catching_up: bool,
 }
 
 impl Work {
-    /// What counts against the budget.
+    /// The work itself, without the wait.
     pub fn total(&self) -> Duration {
         self.sweep + self.signatures + self.execution + self.commit
     }
 
-    /// Whether the block passed the `budget`. Waiting for staging counts, unless the node was catching up.
+    /// Whether the block passed the `budget`, with its wait for staging.
     pub fn overruns(&self, budget: Duration) -> bool {
-        self.total() + if self.catching_up { Duration::ZERO } else { self.recovery } > budget
+        self.total() + self.recovery > budget
     }
 }

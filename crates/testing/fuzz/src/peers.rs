@@ -8,7 +8,7 @@ use std::{
 use stepwise_chain::{MAX_RESPONSE_BYTES, Part, Request, Response, Sealed, Server};
 use stepwise_consensus::Committee;
 use stepwise_fixtures::chain::*;
-use stepwise_producer::pace::{self, Capacity, Peers, Report, Staged, Swept, Update};
+use stepwise_producer::pace::{Capacity, Next, Report, Reports, Staged, Update};
 use stepwise_state::{Chunk, ChunkId, ImportError, Importer, MemDisk, Proof, Range, Store, Tree};
 use stepwise_types::{Hash, Header, Height, PublicKey, Seal, Transaction, encode};
 
@@ -27,22 +27,17 @@ pub fn message(input: &[u8]) {
         assert!(!COMMITTEE.verify(&header, &seal) || header == *CHAIN.header(1), "a forged seal");
     }
     if let Some(reports) = decode::<Vec<Report>>(input) {
-        let own = Capacity { transactions: 1000, floor: 2, beside_step: vec![900, 600, 300] };
         let keys = (0..=reports.len().min(255)).map(|index| PublicKey([index as u8; 32]));
-        let mut peers = Peers::new(keys.clone().next(), keys.clone());
-        peers.set_own(
-            Report { height: 7, time_ms: 0, capacity: own },
-            Staged { steps: 3, rate: 9 },
-            pace::Chunk { is_all: true, leaves_slack: true },
-        );
+        let mut heard = Reports::new(keys.clone().next(), keys.clone());
+        let next = Next { height: 17, enacted_at: Some(7), is_awaited: false, can_be_staged: true };
+        heard.set_own(next, 3, Staged { steps: 3, rate: 9 });
         for (key, report) in keys.skip(1).zip(reports) {
-            peers.hear_staged(key, Staged { steps: 0, rate: report.time_ms as u32 });
-            peers.hear(key, report);
+            heard.hear_staged(key, Staged { steps: 0, rate: report.time_ms as u32 });
+            heard.hear(key, &report);
         }
-        for waiting in [0, 700, u32::MAX] {
-            let plan = peers.limits_to_lead().plan(waiting, 0, 0);
-            peers.committed(7, Some(Swept { steps: 0, calls: waiting, bound: None }));
-            assert!(plan.steps <= 3 && plan.transactions <= 1125, "more than the leader can take");
+        for taken in [0, 700, u32::MAX] {
+            assert!(heard.steps(0) <= 3, "more than the leader can take");
+            heard.committed(17, taken, true, None);
         }
     }
     Update::decode(input);

@@ -108,7 +108,7 @@ pub struct Migration {
     pub paused_because: Option<String>,
     /// Who paused it.
     pub paused_by: Option<PausedBy>,
-    /// What limits the pace while the sweep runs. Null if this node cannot tell, since it hears no quorum's offers.
+    /// What limits the pace while the sweep runs. Null if this node cannot tell, since it hears no quorum's reports.
     pub limited_by: Option<LimitedBy>,
     /// The same in words.
     pub limited_because: Option<String>,
@@ -145,7 +145,7 @@ pub enum LimitedBy {
     Allowance,
     /// The validator in `held_by`, which has been much slower than the others.
     SlowValidator,
-    /// The validator in `held_by`, for which the sweep eases until it has caught up.
+    /// The validator in `held_by`, which is catching up or has just fallen silent.
     CatchingUp,
     /// The speed that the validators have in common.
     Nobody,
@@ -234,6 +234,9 @@ pub struct NodeStatus {
     /// The highest capacity for which its machine is the minimum, by its recent blocks. Null until those were busy enough.
     #[serde(default)]
     pub carries: Option<u64>,
+    /// The blocks that it has led since then, and stopped building at half the budget.
+    #[serde(default)]
+    pub blown_fuses: u64,
     /// The network's validators.
     #[serde(default)]
     pub validators: usize,
@@ -298,7 +301,7 @@ pub struct Work {
     pub execution_ms: f64,
     /// Making the block durable.
     pub commit_ms: f64,
-    /// Everything that counts against the budget.
+    /// The sum of those. The budget counts `recovery_ms` too.
     pub total_ms: f64,
     /// The processor time of staging since the block before. It is not part of the total.
     #[serde(default)]
@@ -308,6 +311,9 @@ pub struct Work {
     pub recovery_ms: f64,
     /// The node proposed the block.
     pub led: bool,
+    /// It stopped building the block at half the budget.
+    #[serde(default)]
+    pub blew_fuse: bool,
     /// The node ran the block while it was behind.
     pub catching_up: bool,
 }

@@ -57,12 +57,11 @@ impl Commits {
 
     fn publish(&self, commit: &Commit<'_>) {
         let Applied { state, receipts, .. } = commit.applied;
-        let calls_per_block = commit.calls_per_block as usize;
+        let calls_per_block = state.limits().transfers() as usize;
         self.news.publish(News::Final {
             state: state.clone(),
             receipts: Arc::from(&**receipts),
-            volume: stepwise_pool::Volume::of(&commit.block.body.transactions)
-                .planned_for(commit.planned_calls as usize),
+            volume: stepwise_pool::Volume::of(&commit.block.body.transactions).planned_for(calls_per_block),
             calls_per_block,
         });
         self.work.set_storing(Some(state.height()));

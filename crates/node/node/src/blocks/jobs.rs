@@ -36,7 +36,7 @@ const POOL_PATIENCE: Duration = Duration::from_millis(1500);
 pub struct Staging {
     /// What limits the pace of a running sweep, if this node can tell.
     pub limiter: Option<Limiter>,
-    /// The steps beyond the cursor, this node's included. Silent validators are left out.
+    /// The steps beyond the cursor, this node's included, by the reports that stand.
     pub staged: Vec<(PublicKey, u32)>,
 }
 
@@ -107,11 +107,6 @@ impl Jobs {
     /// How far the validators have staged.
     pub fn staging(&self) -> Staging {
         self.producer(|producer| Staging { limiter: producer.limiter(), staged: producer.staged() })
-    }
-
-    /// The calls that this node could take in a block.
-    pub fn most_calls(&self) -> usize {
-        self.producer(|it| it.pace().capacity(&[]).transactions) as usize
     }
 
     /// What the producer has to tell peers.
@@ -260,16 +255,15 @@ impl Machine for OnNode<'_> {
         }
     }
 
-    fn sync_disk(&self) {
-        self.jobs.env.probe_disk();
-    }
-
     fn commit(&self, commit: Commit<'_>) -> Option<Duration> {
         self.jobs.commits.store(commit)
     }
 }
 
 fn log(state: &State, transactions: usize, work: &Work) {
+    if work.blew_fuse {
+        tracing::warn!(height = state.height(), "stopped building its block at half the budget");
+    }
     tracing::info!(
         height = state.height(),
         transactions,

@@ -51,7 +51,7 @@ impl Warmth {
     }
 
     /// Lets the warming go before a block that the chain has left behind. Nobody waits for a vote on it,
-    /// and a replay leaves no pauses to warm in. It also goes before a block that was sized for warm caches.
+    /// and a replay leaves no pauses to warm in. It also goes before a large block.
     pub async fn warm_before(&self, block: &Block) {
         let is_early = || {
             let is_large = self.jobs.producer(|it| it.needs_warmth(block.body.transactions.len()));

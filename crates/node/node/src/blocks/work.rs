@@ -19,6 +19,7 @@ pub struct WorkLog {
 struct Log {
     work: BTreeMap<Height, Work>,
     over_budget_blocks: u64,
+    blown_fuses: u64,
     /// The block that is durable in the history only, and whose state is still being written.
     storing: Option<Height>,
     /// That block's, or the last one's.
@@ -50,6 +51,7 @@ impl WorkLog {
     pub(super) fn record(&self, height: Height, work: Work, budget: Duration) {
         let mut log = self.log.lock();
         log.over_budget_blocks += u64::from(work.overruns(budget));
+        log.blown_fuses += u64::from(work.blew_fuse);
         log.work.insert(height, work);
         if log.work.len() > WORK_BLOCKS {
             log.work.pop_first();
@@ -74,6 +76,11 @@ impl WorkLog {
     /// The blocks that have [overrun](Work::overruns).
     pub fn over_budget_blocks(&self) -> u64 {
         self.log.lock().over_budget_blocks
+    }
+
+    /// The blocks that this node stopped building at its fuse.
+    pub fn blown_fuses(&self) -> u64 {
+        self.log.lock().blown_fuses
     }
 
     /// Waits until the latest block's state is written.

@@ -20,7 +20,7 @@ use std::{
     time::Duration,
 };
 use stepwise_engine::State;
-use stepwise_producer::{Answer, Built, Late, Offer, Request};
+use stepwise_producer::{Answer, Built, Offer, Request};
 use stepwise_types::{Block, Transaction};
 
 /// How often a leader that is building looks for more transactions.
@@ -52,10 +52,11 @@ impl Leader {
         self.clock.await_time().await;
         let params = *parent.params();
         let until_slot = || self.clock.read(parent_ms).for_blocks_of(params.block_time_ms).until_slot();
-        let building_time = |enacts| {
+        let limits = parent.limits();
+        let building_time = || {
             let pool = self.pool.gauges();
-            let calls = (pool.common_calls + pool.unchecked).min(self.jobs.most_calls()) as u64;
-            self.jobs.producer(|it| it.pace().building_time(calls, enacts))
+            let calls = (pool.common_calls + pool.unchecked) as u64;
+            self.jobs.producer(|it| it.building_time(calls, &limits, enacts))
         };
         let ordering_time = || self.pool.ordering.time(self.pool.waiting()).min(params.budget());
         if until_slot().is_zero() && self.life.height() == parent.height() {
@@ -65,10 +66,10 @@ impl Leader {
             let end = self.env.host.elapsed() + wait;
             self.env.wait_out(|| end.saturating_sub(self.env.host.elapsed())).await;
         }
-        self.env.wait_out(|| until_slot().saturating_sub(building_time(enacts) + ordering_time())).await;
+        self.env.wait_out(|| until_slot().saturating_sub(building_time() + ordering_time())).await;
 
         let start = self.env.host.elapsed();
-        let Built { block, state, set_aside, bug } = self.build(parent, building_time(false)).await?;
+        let Built { block, state, set_aside, bug } = self.build(parent).await?;
         if let Some(reason) = bug {
             tracing::error!(%reason, "left work that met a bug out of its block");
         }
@@ -80,16 +81,15 @@ impl Leader {
         (!self.life.is_halted()).then_some(block)
     }
 
-    /// Builds the block, which should take about so much `time`.
-    async fn build(&self, parent: State, time: Duration) -> Option<Built> {
+    async fn build(&self, parent: State) -> Option<Built> {
         let time_ms = self
             .clock
             .read(parent.header().time_ms)
             .for_blocks_of(parent.params().block_time_ms)
             .stamp(parent.rules().stamps_return);
         let void = self.chain.void_at(parent.height() + 1, parent.rules());
-        // A quarter more calls are asked for than fit, so that the producer can tell when the block is full.
-        let cursor = Cursor::new(parent.clone(), void, self.jobs.most_calls() * 5 / 4);
+        // A transfer between busy accounts weighs half of a standard one.
+        let cursor = Cursor::new(parent.clone(), void, 2 * parent.limits().transfers() as usize);
         let (asked_at, waiting) = (self.env.host.elapsed(), self.pool.waiting());
         let (transactions, cursor) = self.pool.offer(cursor).await;
         self.pool.ordering.observe(waiting, self.env.host.elapsed() - asked_at);
@@ -98,12 +98,9 @@ impl Leader {
             self.env.blocking(&self.messages, move |messages| messages.candidates(branch)).await;
         // It comes last, so that it voids no motion that this block could pass.
         governance.extend(self.protocols.raise(&parent));
-        // Running the calls takes about half of the time, and others arrive as these have.
-        let expected =
-            transactions.len() as u128 * time.as_micros() / (2 * self.env.block_time().as_micros());
-        let (sender, batches) = mpsc::channel();
-        let late = Some(Late { expected: expected as u32, batches });
-        let offer = Offer { parent: parent.header().hash(), time_ms, governance, transactions, late };
+        let (sender, late) = mpsc::channel();
+        let offer =
+            Offer { parent: parent.header().hash(), time_ms, governance, transactions, late: Some(late) };
         tokio::select! {
             biased;
             answer = self.jobs.ask(Request::Build(offer)) => match answer {

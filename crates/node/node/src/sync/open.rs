@@ -10,7 +10,7 @@ use crate::{
 use std::sync::Arc;
 use stepwise_chain::{Data, Result, Storage};
 use stepwise_engine::{Stager, State};
-use stepwise_producer::{Event, pace::CARRIED_BLOCKS};
+use stepwise_producer::Event;
 use stepwise_types::{Height, limits::EXPIRY_WINDOW};
 
 /// The most blocks that are read for their outcomes at a start.
@@ -46,7 +46,12 @@ impl Opener {
         state.compile_ahead()?;
         let outcomes = self.read_outcomes(data, state.height())?;
         self.heads.reset(Some(state.clone()));
-        self.pool.jump(state.clone(), outcomes, recall_volumes(data, state.height()), self.jobs.most_calls());
+        self.pool.jump(
+            state.clone(),
+            outcomes,
+            recall_volumes(data, state.height()),
+            state.limits().transfers() as usize,
+        );
         // The producer starts last, so that no commit can come before the lifecycle has this state.
         self.life.install(&state, || self.start_producer(data, &state));
         Ok(())
@@ -54,11 +59,6 @@ impl Opener {
 
     fn start_producer(&self, data: &Data, state: &State) {
         self.jobs.tell(Event::Start(state.clone(), Stager::new(data.store().expect("it has a state"))));
-        for height in state.height().saturating_sub(CARRIED_BLOCKS as Height) + 1..=state.height() {
-            if let Ok(Some(receipts)) = data.history().receipts(height) {
-                self.jobs.tell(Event::Carried(receipts.len() as u32));
-            }
-        }
     }
 
     fn read_outcomes(&self, data: &Data, last: Height) -> Result<Outcomes> {

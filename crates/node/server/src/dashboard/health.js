@@ -48,6 +48,7 @@ export function showNode(node) {
   const forOperators = () => [
     ["May it stop?", node.identity && `${leave.may_stop ? "Yes, once stepwise node may-stop has reserved it" : "No"}: ${leave.reason}`],
     ["Over budget", `${several(node.over_budget_blocks, "blocks")} since it started`],
+    ["Stopped at the fuse", `${several(node.blown_fuses, "blocks")} since it started`],
     ["Pool", several(node.pool_transactions, "transactions")],
     ["Disk", `${size(node.disk_bytes)} used, ${size(node.free_bytes)} free`],
     ["Peak memory", node.peak_rss_bytes && size(node.peak_rss_bytes)],

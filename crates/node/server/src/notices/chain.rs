@@ -33,7 +33,7 @@ impl Chain<'_> {
         ];
         payments
             .into_iter()
-            .chain([self.migration(), self.parked(), self.late(), self.over_budget()])
+            .chain([self.migration(), self.parked(), self.late(), self.over_budget(), self.blown_fuse()])
             .flatten()
     }
 
@@ -52,12 +52,22 @@ impl Chain<'_> {
     fn over_budget(&self) -> Option<Finding> {
         let works = self.judged().iter().filter_map(|block| block.work);
         let over =
-            works.filter(|work| !work.catching_up && work.total_ms > self.status.budget_ms as f64).count();
+            works.filter(|work| work.total_ms + work.recovery_ms > self.status.budget_ms as f64).count();
         let detail = format!(
             "{over} of the last {} blocks took this node longer than the budget.",
             self.judged().len()
         );
         (over > 0).then(|| Kind::OverBudget.because(detail).then("Check this machine's disk and processor. If several validators are slow in a migration, lower its ceiling with `stepwise upgrade pace`."))
+    }
+
+    fn blown_fuse(&self) -> Option<Finding> {
+        let blown =
+            self.judged().iter().filter(|block| block.work.is_some_and(|work| work.blew_fuse)).count();
+        let detail = format!(
+            "This node stopped building {blown} of the last {} blocks at half the budget, so payments waited.",
+            self.judged().len()
+        );
+        (blown > 0).then(|| Kind::BlownFuse.because(detail).then("Check this machine's disk and processor. If most validators say so, the capacity is too high for the module's calls."))
     }
 
     fn correction(&self) -> Option<Finding> {

@@ -63,6 +63,7 @@ kinds! {
     BlockTimeLapsed, "block-time-lapsed", Warning, "Block time change lapsed";
     CapacityLapsed, "capacity-lapsed", Warning, "Capacity change lapsed";
     OverBudget, "over-budget", Warning, "Slow";
+    BlownFuse, "blown-fuse", Warning, "Slow";
     Paused, "paused", Info, "Paused";
     UpgradePending, "upgrade-pending", Info, "Upgrade pending";
     ProtocolPending, "protocol-pending", Info, "Protocol change pending";

@@ -1,46 +1,27 @@
-//! How fast this node stages the steps that come next.
+//! How fast this node has staged of late.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
-/// What the staged steps cost, piece by piece. A node that is far ahead may have reached cheaper data than the
-/// cursor has, so it goes by its oldest pieces.
-#[derive(Clone, Debug, Default)]
+/// The weight that it has staged, and the wall time of that.
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Rate {
-    /// Each piece's weight, and its wall time unless a block interrupted it. Oldest first.
-    pieces: VecDeque<(u64, Option<Duration>)>,
     weight: u64,
+    time: Duration,
 }
 
 impl Rate {
-    /// Notes a staged piece.
-    pub fn observe(&mut self, weight: u64, time: Option<Duration>) {
-        self.pieces.push_back((weight, time));
-        self.weight += weight;
-    }
-
-    /// Forgets the oldest pieces, but for those that make up this weight.
-    pub fn keep(&mut self, weight: u64) {
-        while let Some((oldest, _)) =
-            self.pieces.pop_front_if(|(oldest, _)| self.weight - *oldest >= weight.max(1))
-        {
-            self.weight -= oldest;
+    /// Notes a staged piece. Those from before the last `slot` of staging fade away.
+    pub fn observe(&mut self, weight: u64, time: Duration, slot: Duration) {
+        if self.time > slot {
+            (self.weight, self.time) = (self.weight / 2, self.time / 2);
         }
+        // A piece that took longer was paused.
+        (self.weight, self.time) = (self.weight + weight, self.time + time.min(slot));
     }
 
-    /// The time of the pieces that it goes by.
-    pub fn timed(&self) -> Duration {
-        self.pieces.iter().filter_map(|(_, time)| *time).sum()
-    }
-
-    /// The weight that it stages in this much time, if any piece shows it.
-    pub fn weight_in(&self, idle: Duration) -> Option<u64> {
-        let (mut weight, mut spent) = (0, Duration::ZERO);
-        for (piece, time) in self.pieces.iter().filter_map(|&(weight, time)| Some((weight, time?))) {
-            (weight, spent) = (weight + u128::from(piece), spent + time);
-            if spent >= idle {
-                break;
-            }
-        }
-        (weight * idle.as_nanos()).checked_div(spent.as_nanos())?.try_into().ok()
+    /// The steps that it stages in this much time: one at least, and the highest value if it has timed none.
+    pub fn steps_in(&self, time: Duration, step_weight: u64) -> u32 {
+        let weight = (u128::from(self.weight) * time.as_nanos()).checked_div(self.time.as_nanos());
+        weight.and_then(|it| (it / u128::from(step_weight)).try_into().ok()).unwrap_or(u32::MAX).max(1)
     }
 }

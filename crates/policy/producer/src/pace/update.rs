@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_types::{Height, encode};
 
-/// The most steps that a node runs ahead, which bounds a report's size.
+/// The most steps that a report lists, which bounds its size.
 pub const MAX_STEPS: usize = 1000;
 
 /// One message. A report has no tag, and the others are shorter than any report.
@@ -15,7 +15,7 @@ pub enum Update {
     Guess(u64),
     /// How far the sender has staged.
     Staged(Staged),
-    /// What the sender can take in a block.
+    /// The steps that the sender has run for a block.
     Report(Report),
 }
 
@@ -28,19 +28,19 @@ const GUESS: u8 = 2;
 pub struct Staged {
     /// The steps beyond the cursor.
     pub steps: u32,
-    /// The steps that it stages for each block.
+    /// The steps that it has staged in a slot, of late.
     pub rate: u32,
 }
 
 impl Staged {
-    /// What a validator says to have the sweep ease, so that it can catch up.
+    /// What a validator says while it catches up.
     pub const BEHIND: Self = Self { steps: 0, rate: 0 };
 
     /// That of one which has timed no staging.
     pub const UNKNOWN: Self = Self { steps: 0, rate: u32::MAX };
 }
 
-/// What a validator tells the coming leaders once it has run steps ahead. It lapses after the block that follows its own.
+/// What a validator tells the coming leaders once it has run steps ahead.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// The block that it is for.
@@ -51,28 +51,31 @@ pub struct Report {
     pub capacity: Capacity,
 }
 
-/// What a node can take in the next block.
+/// What a node can take in the next block. Leaders of 0.8.0 size their calls by it, so it keeps their form.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Capacity {
-    /// The most transactions that fit beside the floor.
+    /// The transactions that it takes.
     pub transactions: u32,
-    /// The steps that it takes beside any number of transactions.
+    /// The steps that it takes beside those.
     pub floor: u32,
-    /// For each step that it has run, the transactions that fit beside that step and those before it.
+    /// Only 0.8.0 fills this: for each step that it has run, the transactions that fit beside the steps so far.
     pub beside_step: Vec<u32>,
 }
 
-impl Capacity {
-    /// The steps that fit beside this many transactions, and at least the floor.
-    pub fn steps(&self, transactions: u32) -> u32 {
-        self.floor.max(self.beside_step.iter().take_while(|&&room| room >= transactions).count() as u32)
+impl Report {
+    /// That of a node which has run `ready` steps for a block that holds so many standard `transfers`.
+    pub fn new(height: Height, ready: u32, transfers: u64) -> Self {
+        let transactions = transfers.try_into().unwrap_or(u32::MAX);
+        Self {
+            height,
+            time_ms: 0,
+            capacity: Capacity { transactions, floor: ready, beside_step: Vec::new() },
+        }
     }
 
-    /// The transactions that fit beside this many steps. Steps that it has not run are taken to displace none.
-    pub fn beside(&self, steps: u32) -> u32 {
-        let measured =
-            self.beside_step.get(steps.saturating_sub(1) as usize).copied().unwrap_or(self.transactions);
-        if steps <= self.floor.max(1) { measured.max(self.transactions) } else { measured }
+    /// The steps that the sender has run.
+    pub fn ready(&self) -> u32 {
+        self.capacity.floor.max(self.capacity.beside_step.len() as u32)
     }
 }
 

@@ -4,11 +4,10 @@ use super::{Producer, Running};
 use crate::{
     Answer, Disagreement, Output, Request, Ticket, Work,
     job::{Ahead, Executed, Outcome},
-    pace::{Chunk, FULL_SPEED_BLOCKS, Measured, Report, Staged, Update, staging_time},
+    pace::{Next, Report, Staged, Update},
     staging::{Piece, Staging},
 };
-use stepwise_engine::{Fault, Migration, State};
-use stepwise_types::Height;
+use stepwise_engine::{Fault, State};
 
 impl Producer {
     pub(super) fn finish(&mut self, result: Result<Outcome, Fault>) {
@@ -17,10 +16,9 @@ impl Producer {
         }
         match (self.running.take().expect("a job was out"), result) {
             (_, Ok(Outcome::Nothing)) => {}
-            (_, Ok(Outcome::Probed(probe))) => self.pace.calibrate(probe, self.is_cold),
             (_, Ok(Outcome::Drafted(ahead))) => self.put_back(ahead),
             (_, Ok(Outcome::Prepared(ahead, staged))) => {
-                self.offer(&ahead, staged);
+                self.report(&ahead, staged.steps);
                 self.staging.iter_mut().filter(|_| staged.steps == 0).for_each(Staging::found_empty);
                 if self.preparing.is_some_and(|it| it.parent == ahead.parent) {
                     self.stop_preparing(Answer::Prepared);
@@ -42,8 +40,8 @@ impl Producer {
                 self.answer(ticket, Answer::Built(Box::new(built)));
             }
             (_, Ok(Outcome::Ran(ahead, result))) => self.ran(ahead, result),
-            (Running::Committing(ticket), Ok(Outcome::Stored(state, work, measured))) => {
-                self.stored(state, work, measured);
+            (Running::Committing(ticket), Ok(Outcome::Stored(state, work, transactions))) => {
+                self.stored(state, work, transactions);
                 self.answer(ticket, Answer::Stored);
             }
             (Running::Committing(ticket), Ok(Outcome::Spoiled(block, seal))) => {
@@ -76,7 +74,7 @@ impl Producer {
     fn drop_forks(&mut self) {
         let Some(state) = self.committed().cloned() else { return };
         self.dropped_forks_at = Some(state.height());
-        self.standing.fault(state.height(), self.now);
+        self.standing.fault(state.height());
         self.forks.reset(state);
     }
 
@@ -86,13 +84,12 @@ impl Producer {
     }
 
     fn staged_piece(&mut self, piece: Piece) {
-        let was_interrupted = self.background.take().expect("a staging job was out");
+        self.is_staging = false;
         self.try_held();
         if let (Some(staging), Some(state)) = (&mut self.staging, self.forks.committed()) {
-            let failure =
-                staging.finish(piece, was_interrupted, state.height(), (self.now, self.params.block_time()));
+            let failure = staging.finish(piece, state.height(), (self.now, self.params.block_time()));
             if let Some(failure) = failure {
-                self.standing.fault(state.height(), self.now);
+                self.standing.fault(state.height());
                 self.is_stopped |= matches!(failure, Output::Fault(_));
                 self.outputs.push(failure);
             }
@@ -129,57 +126,43 @@ impl Producer {
             self.stop_preparing(Answer::Unknown);
         }
         self.put_back(ahead);
+        let header = executed.applied.state.header();
+        self.reports.ran(header.height, header.sweep_steps);
         self.forks.insert(executed);
         self.try_held();
     }
 
-    fn stored(&mut self, state: State, mut work: Work, measured: Measured) {
+    fn stored(&mut self, state: State, mut work: Work, transactions: usize) {
         self.forks.advance(state.header().hash());
         self.follow_epoch(&state);
-        self.pace.observe(measured);
-        let is_paced = self.last_commit.is_some_and(|(at, _)| self.now >= at + self.params.block_time() / 2);
-        let is_live = is_paced && self.peers.own().height >= state.height();
-        (self.last_commit, self.last_run) = (Some((self.now, work)), Some(self.now));
+        let is_paced = self.last_commit.is_some_and(|at| self.now >= at + self.params.block_time() / 2);
+        let is_live = is_paced && (0..2).any(|more| self.reports.ready_for(state.height() + more).is_some());
+        (self.last_commit, self.last_run) = (Some(self.now), Some(self.now));
+        self.last_calls = (transactions as u32, work.execution);
         let staging = self.staging.as_mut().expect("a state is kept during its commit");
         work.staging = staging.committed(&state);
         self.standing.committed(state.height(), &work, is_live, &self.params);
         self.waits.forget_through(state.height());
         self.try_held();
-        self.outputs.push(Output::Committed {
-            state,
-            transactions: (measured.transactions - measured.due) as usize,
-            work,
-        });
+        self.outputs.push(Output::Committed { state, transactions, work });
     }
 
-    /// Says what this node can take in the block that it has prepared, and keeps that to compare others with.
-    fn offer(&mut self, ahead: &Ahead, staged: stepwise_engine::Staged) {
-        let parent = ahead.draft.parent();
-        let report =
-            Report { height: parent.height() + 1, time_ms: 0, capacity: self.pace.capacity(&ahead.steps) };
-        let steps = report.capacity.steps(0);
-        let is_all =
-            |it: &Migration| staged.is_all && steps >= staged.steps || it.ceiling.steps == Some(steps);
-        let chunk = Chunk {
-            is_all: parent.system().open_migration().is_some_and(is_all),
-            leaves_slack: age(parent, report.height) >= FULL_SPEED_BLOCKS
-                && !ahead.steps.first().is_some_and(|step| step.is_awaited),
+    /// Says how far this node has come for the block that it has prepared, and keeps that to compare others with.
+    fn report(&mut self, ahead: &Ahead, steps: u32) {
+        let (parent, ready, staged) =
+            (ahead.draft.parent(), ahead.ready(), Staged { steps, rate: self.rate() });
+        let height = parent.height() + 1;
+        let enacted_at = parent.system().open_migration().map(|it| it.enacted_at);
+        let next = Next {
+            height,
+            enacted_at: enacted_at.or(ahead.can_be_staged.then_some(height)),
+            is_awaited: ahead.is_awaited,
+            can_be_staged: ahead.can_be_staged,
         };
-        let staged = Staged { steps: staged.steps, rate: self.rate_at(parent, report.height) };
-        if self.peers.own() != &report {
-            self.outputs.extend([Update::Staged(staged), Update::Report(report.clone())].map(Output::Say));
+        self.reports.ran(parent.height(), parent.header().sweep_steps);
+        if self.reports.set_own(next, ready, staged) {
+            let report = Report::new(height, ready, parent.limits().transfers());
+            self.outputs.extend([Update::Staged(staged), Update::Report(report)].map(Output::Say));
         }
-        self.peers.set_own(report, staged, chunk);
     }
-
-    /// The steps that this node stages for the block at `height`, in the migration of `state`.
-    pub(super) fn rate_at(&self, state: &State, height: Height) -> u32 {
-        let (_, last) = self.last_commit.unwrap_or_default();
-        self.steps_in(staging_time(&self.params, age(state, height), last.total() - last.sweep, last.sweep))
-    }
-}
-
-/// How many blocks after H that `height` is.
-fn age(state: &State, height: Height) -> Height {
-    state.system().open_migration().map_or(0, |it| height - it.enacted_at)
 }

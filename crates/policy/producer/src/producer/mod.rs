@@ -4,16 +4,22 @@ mod finish;
 mod serve;
 
 use crate::{
-    Answer, Disagreement, Event, Machine, Output, Request, Ticket, Work,
+    Answer, Disagreement, Event, Machine, Output, Request, Ticket,
     forks::Forks,
     job::Ahead,
-    pace::{Limiter, Pace, Peers, Staged, Standing, Update},
+    pace::{Limiter, Reports, Staged, Standing, Update, fuse},
     staging::Staging,
     waits::Waits,
 };
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
-use stepwise_engine::State;
+use stepwise_engine::{State, weight::Limits};
 use stepwise_types::{Block, Genesis, Hash, Header, Height, Params, PublicKey};
+
+/// What building a block takes whatever it holds, as a count of calls.
+const FIXED_CALLS: u32 = 500;
+
+/// On cold caches a node runs no more than one part in so many of a full block.
+const COLD_PARTS: u64 = 4;
 
 /// One node's forks, drafts, staging and pace.
 pub struct Producer {
@@ -22,10 +28,7 @@ pub struct Producer {
     forks: Forks,
     /// Present whenever the producer has a state.
     staging: Option<Staging>,
-    pace: Pace,
-    peers: Peers,
-    /// The most calls in one of the last blocks before it started. A later block may hold just the onset of the traffic.
-    carried_before: u32,
+    reports: Reports,
     /// Whether it was founded with no validators, as in a rehearsal. It then waits for none, whichever a state names.
     is_alone: bool,
     standing: Standing,
@@ -38,18 +41,19 @@ pub struct Producer {
     preparing: Option<Preparing>,
     /// The job on a block that is out.
     running: Option<Running>,
-    /// If a staging job is out, whether another job has run beside it.
-    background: Option<bool>,
+    /// Whether a staging job is out.
+    is_staging: bool,
     waits: Waits,
     is_cold: bool,
-    needs_probe: bool,
     is_stopped: bool,
     /// The committed height at which a damaged staged file last cost the forks.
     dropped_forks_at: Option<Height>,
     /// The time of the latest event.
     now: Duration,
-    /// When the last block was committed, and what it took.
-    last_commit: Option<(Duration, Work)>,
+    /// When the last block was committed.
+    last_commit: Option<Duration>,
+    /// Its transactions, and how long they ran.
+    last_calls: (u32, Duration),
     /// When a job on a block last started or ended, apart from preparing and building. A leader that was paused
     /// builds before it hears that its view is over.
     last_run: Option<Duration>,
@@ -80,9 +84,7 @@ impl Producer {
             params: genesis.params,
             forks: Forks::default(),
             staging: None,
-            pace: if is_alone { Pace::without_margin(&genesis.params) } else { Pace::new(&genesis.params) },
-            peers: Peers::new(identity, genesis.validators.iter().map(|it| it.identity)),
-            carried_before: 0,
+            reports: Reports::new(identity, genesis.validators.iter().map(|it| it.identity)),
             is_alone,
             standing: Standing::default(),
             fell_behind_at: 0,
@@ -90,14 +92,14 @@ impl Producer {
             waiting: VecDeque::new(),
             preparing: None,
             running: None,
-            background: None,
+            is_staging: false,
             waits: Waits::default(),
             is_cold: true,
-            needs_probe: false,
             is_stopped: false,
             dropped_forks_at: None,
             now: Duration::ZERO,
             last_commit: None,
+            last_calls: Default::default(),
             last_run: None,
             outputs: Vec::new(),
         }
@@ -109,25 +111,17 @@ impl Producer {
         self.now = now;
         match event {
             Event::Start(state, stager) => {
-                (self.staging, self.needs_probe) = (Some(Staging::new(stager, &state)), true);
-                self.standing.start(state.height(), now);
+                self.staging = Some(Staging::new(stager, &state));
+                self.standing.start(state.height());
                 self.try_held();
                 self.follow_epoch(&state);
                 self.follow_terms(&state);
                 self.forks.reset(state);
             }
-            Event::Carried(calls) => {
-                self.peers.carry(calls);
-                self.carried_before = self.peers.carried();
-            }
             Event::Tick(tip) => self.tick(tip),
-            Event::Warmed if self.is_cold => {
-                (self.is_cold, self.needs_probe) = (false, true);
-                self.staging.iter_mut().for_each(Staging::forget_speed);
-            }
-            Event::Warmed => {}
-            Event::Heard(peer, Update::Report(report)) => self.peers.hear(peer, report),
-            Event::Heard(peer, Update::Staged(staged)) => self.peers.hear_staged(peer, staged),
+            Event::Warmed => self.is_cold = false,
+            Event::Heard(peer, Update::Report(report)) => self.reports.hear(peer, &report),
+            Event::Heard(peer, Update::Staged(staged)) => self.reports.hear_staged(peer, staged),
             Event::Heard(_, Update::Clock(_) | Update::Guess(_)) => {}
             Event::Asked(ticket, Request::Prepare { parent }) => {
                 self.stop_preparing(Answer::Unknown);
@@ -135,8 +129,7 @@ impl Producer {
             }
             Event::Asked(ticket, Request::Screen(header)) => {
                 self.count_proposal(header.height);
-                let own = self.peers.own();
-                match own.height == header.height && header.sweep_steps <= own.capacity.steps(0) {
+                match self.reports.ready_for(header.height) >= Some(header.sweep_steps) {
                     true => self.answer(ticket, Answer::Screened(true)),
                     false => self.waiting.push_back((ticket, Request::Screen(header))),
                 }
@@ -176,9 +169,15 @@ impl Producer {
         self.forks.state(block)
     }
 
-    /// This node's model of its own speed.
-    pub fn pace(&self) -> &Pace {
-        &self.pace
+    /// How long before the slot a leader starts on this many calls. It sizes nothing: a wrong figure only makes the block
+    /// early or late. Calls beyond those of the last block, and all under new code, get the minimum machine's time.
+    pub fn building_time(&self, calls: u64, limits: &Limits, is_enactment: bool) -> Duration {
+        let ((last, time), fuse) = (self.last_calls, fuse(&self.params));
+        let (calls, full) =
+            (calls.try_into().unwrap_or(u32::MAX), limits.transfers().try_into().unwrap_or(u32::MAX));
+        let known = time * (calls.min(last) + FIXED_CALLS) / (last + FIXED_CALLS);
+        let more = fuse * calls.min(full).saturating_sub(last) / full.max(1);
+        (known + more).clamp(if is_enactment { fuse } else { Duration::ZERO }, self.params.budget())
     }
 
     /// Whether a job on a block is out.
@@ -188,7 +187,7 @@ impl Producer {
 
     /// Whether a block is too large for this node until it has warmed its caches.
     pub fn needs_warmth(&self, calls: usize) -> bool {
-        self.is_cold && calls > self.pace.capacity(&[]).transactions as usize
+        self.is_cold && self.committed().is_some_and(|it| calls as u64 > it.limits().transfers() / COLD_PARTS)
     }
 
     /// Whether a block that is not committed yet has had to wait for staging.
@@ -198,17 +197,17 @@ impl Producer {
 
     /// The steps that this node stages in a slot, if it is [outrun](Standing::is_outrun).
     pub fn outrun_at(&self) -> Option<u32> {
-        self.standing.is_outrun().then(|| self.steps_in(self.params.block_time()))
+        self.standing.is_outrun().then(|| self.rate())
     }
 
     /// What limits the pace of a running sweep, if this node can tell.
     pub fn limiter(&self) -> Option<Limiter> {
-        self.peers.limiter()
+        self.reports.limiter()
     }
 
-    /// The steps that each validator last said it had staged, but for silent ones.
+    /// The steps that each validator has staged, by the reports that stand.
     pub fn staged(&self) -> Vec<(PublicKey, u32)> {
-        self.peers.staged()
+        self.reports.staged()
     }
 
     /// Forgets the state if it is below `height` and no commit is under way. It then gives all that it held of that
@@ -229,25 +228,18 @@ impl Producer {
         if let Some((is_final, height)) = self.waits.longer_than(self.params.budget() * 3 / 4, self.now)
             && (mem::replace(&mut self.fell_behind_at, height) != height || is_final)
         {
-            self.standing.fell_behind(self.is_slow(state, tip.saturating_add(1)));
+            self.standing.fell_behind(!self.is_cold && self.reports.is_slow(self.rate()));
             self.outputs.push(Output::FellBehind);
         }
         let may_sweep = system.open_migration().is_some()
             || system.pending.as_ref().is_some_and(|it| it.upgrade.height <= tip);
-        if may_sweep && self.standing.asks_to_ease(state.height(), tip, self.now, &self.params) {
+        if may_sweep && self.standing.says_behind(state.height(), tip, self.now, &self.params) {
             self.outputs.push(Output::Say(Update::Staged(Staged::BEHIND)));
         }
-        if self.background.is_none() && !self.waits.is_empty() {
+        if !self.is_staging && !self.waits.is_empty() {
             self.staging.iter_mut().for_each(Staging::retry);
             self.try_held();
         }
-    }
-
-    /// Whether this machine has shown that it stages much less than the others for the block at `height`.
-    fn is_slow(&self, state: &State, height: Height) -> bool {
-        !self.is_cold
-            && self.staging.as_ref().is_some_and(|it| it.knows_speed(self.params.block_time()))
-            && self.peers.is_slow(self.rate_at(state, height))
     }
 
     /// Has the requests that wait for the stager looked at again.
@@ -262,16 +254,15 @@ impl Producer {
         before
     }
 
-    /// Sizes blocks for the validators of the one after `state`.
+    /// Hears the validators of the one after `state`.
     fn follow_epoch(&mut self, state: &State) {
-        self.peers
+        self.reports
             .set_validators(state.epoch().validators.iter().filter(|_| !self.is_alone).map(|it| it.identity));
     }
 
     /// Goes by the block time and the budget of the block after `state`.
     fn follow_terms(&mut self, state: &State) {
         self.params = *state.params();
-        self.pace.set_budget(self.params.budget());
     }
 
     fn stop_preparing(&mut self, answer: Answer) {

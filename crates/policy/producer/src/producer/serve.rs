@@ -4,16 +4,18 @@ use super::{Preparing, Producer, Running};
 use crate::{
     Answer, Disagreement, Job, Offer, Output, Request, Ticket,
     job::{Ahead, Screening, Storing, Task, Unstaged},
-    pace::{LOOKAHEAD_SLOTS, STALL_BLOCKS, Swept},
     staging::{Aim, Staging},
 };
 use std::{mem, sync::Arc, time::Duration};
-use stepwise_engine::{State, size};
+use stepwise_engine::State;
 use stepwise_types::{Block, Hash, Header, Phase, Seal};
 
 /// The stager goes by the committed state, so a block on a later one may wait in vain. After so many block times it
 /// is swept, since its parent may become final only with it.
 const UNCOMMITTED_PATIENCE: u32 = 4;
+
+/// With this many unfinalized ancestors, a block is left empty.
+const MAX_LAG: u64 = 8;
 
 impl Producer {
     /// Starts a job or answers a request, and says whether there was anything to do.
@@ -21,9 +23,6 @@ impl Producer {
         if !self.forks.dropped.is_empty() {
             let dropped = mem::take(&mut self.forks.dropped);
             self.start(Running::Aside, Task::Free(dropped));
-        } else if let Some(state) = self.committed().filter(|_| self.needs_probe) {
-            self.start(Running::Aside, Task::Probe(state.clone(), self.now.as_nanos() as u64));
-            self.needs_probe = false;
         } else if let Some((ticket, request)) = self.waiting.pop_front() {
             match request {
                 _ if self.is_stopped => self.answer(ticket, Answer::Unknown),
@@ -47,22 +46,15 @@ impl Producer {
 
     /// Has the stager work whenever no block does.
     pub(super) fn stage(&mut self) {
-        let is_free = self.running.is_none() && self.background.is_none() && !self.is_stopped;
+        let is_free = self.running.is_none() && !self.is_staging && !self.is_stopped;
         if let (Some(staging), Some(state)) = (&self.staging, self.forks.committed())
             && is_free
             && staging.has_work(!self.waits.is_empty())
         {
-            let owed = self
-                .peers
-                .limits()
-                .owed()
-                .max(self.waits.steps())
-                .saturating_add(self.forks.uncommitted_steps());
-            // The sweep ends when the slowest validator has staged it all, so a slow one rests no sooner than the others.
-            let rate = self.steps_in(self.params.block_time()).max(self.peers.median_rate().unwrap_or(0));
-            let lookahead = rate.saturating_mul(LOOKAHEAD_SLOTS).max(owed);
-            let aim = Aim { is_awaited: !self.waits.is_empty(), owed, lookahead };
-            self.background = Some(false);
+            let owed = self.reports.least_steps().max(self.waits.steps());
+            let owed = owed.saturating_add(self.forks.uncommitted_steps());
+            let aim = Aim { is_awaited: !self.waits.is_empty(), owed, rate: self.rate() };
+            self.is_staging = true;
             self.outputs.push(Output::Job(Job(Box::new(Task::Stage(
                 state.clone(),
                 staging.stager.clone(),
@@ -74,6 +66,11 @@ impl Producer {
     /// The steps that this node stages in so much time.
     pub(super) fn steps_in(&self, time: Duration) -> u32 {
         self.staging.as_ref().map_or(u32::MAX, |it| it.steps_in(time, self.params.step_weight))
+    }
+
+    /// Those that it stages in a slot.
+    pub(super) fn rate(&self) -> u32 {
+        self.steps_in(self.params.block_time())
     }
 
     /// What becomes of unstaged steps in a child of `parent` that has `waited` so long for them.
@@ -88,40 +85,25 @@ impl Producer {
     fn prepare(&mut self, ahead: Ahead) {
         self.follow_terms(ahead.draft.parent());
         let unstaged = self.unstaged(ahead.draft.parent(), Duration::ZERO);
-        self.start(Running::Aside, Task::Prepare(ahead, self.pace.clone(), unstaged));
+        self.start(Running::Aside, Task::Prepare(ahead, unstaged));
     }
 
-    /// Whether this node has made its offer for the child of `parent`.
-    fn has_offered(&self, parent: &State) -> bool {
-        self.peers.own().height == parent.height() + 1
-    }
-
-    fn build(&mut self, ticket: Ticket, offer: Offer) {
+    fn build(&mut self, ticket: Ticket, mut offer: Offer) {
         let Some(ahead) = self.take_draft(&offer.parent) else {
             return self.open_for(ticket, offer.parent, Request::Build(offer));
         };
         let parent = ahead.draft.parent().clone();
         self.follow_terms(&parent);
-        self.notice_stall();
-        if !(ahead.is_ready && self.has_offered(&parent)) {
+        if !(ahead.is_ready && self.reports.ready_for(parent.height() + 1).is_some()) {
             self.waiting.push_front((ticket, Request::Build(offer)));
             return self.prepare(ahead);
         }
         let failed = self.count_proposal(parent.height() + 1);
-        let limits = self.peers.limits_to_lead();
-        let lag = parent.height() - self.committed().map_or(0, State::height);
-        let reserved = if ahead.has_overdue { limits.most_calls() / crate::pace::DUE_PARTS } else { 0 };
-        let waiting = size::in_calls(&offer.transactions) as u32 + reserved;
-        // Calls that may yet come take room from the sweep, but never make the block count as full.
-        let expected = offer.late.as_ref().map_or(0, |late| late.expected);
-        let plan =
-            limits.plan(waiting + expected.min(limits.most_calls().saturating_sub(waiting)), lag, failed);
-        if waiting <= plan.transactions {
-            self.peers.carry(waiting);
+        let mut steps = self.reports.steps(failed);
+        if parent.height() >= self.committed().map_or(0, State::height) + MAX_LAG {
+            (steps, offer.transactions, offer.late) = (0, Vec::new(), None);
         }
-        let mut orders = self.pace.orders(plan, ahead.draft.begins_fold());
-        orders.plan.transactions = plan.transactions.saturating_sub(reserved);
-        self.start(Running::Building(ticket), Task::Build(ahead, offer, orders));
+        self.start(Running::Building(ticket), Task::Build(ahead, offer, steps));
     }
 
     /// A node that has had a fault waits for up to a slot's staging, since the chain may need its vote. Any other
@@ -167,7 +149,6 @@ impl Producer {
             return self.open_for(ticket, header.parent, request);
         };
         self.follow_terms(ahead.draft.parent());
-        self.notice_stall();
         self.notice_absence(header, ahead.draft.parent());
         self.waiting.push_front((ticket, request));
         self.waits.pause(header, self.now);
@@ -193,32 +174,10 @@ impl Producer {
         let waited = self.waits.of(&block.header, self.now);
         executed.work.recovery = waited;
         executed.work.catching_up = catching_up || self.standing.is_recovering() && !waited.is_zero();
-        let full = match self.has_offered(&held) {
-            true => self.peers.limits().most_calls(),
-            false => self.pace.capacity(&[]).transactions,
-        };
-        let (steps, calls) = (block.header.sweep_steps, executed.applied.common_calls as u32);
         let goes_on = block.header.migration.phase == Phase::Migrating;
-        self.peers.committed(height, goes_on.then_some(Swept { steps, calls, bound: executed.bound }));
-        let calls_per_block = self.pace.assured(full, self.carried_before);
-        let storing = Storing {
-            block,
-            seal,
-            executed,
-            planned_calls: full,
-            calls_per_block,
-            spent: self.take_draft(&parent),
-        };
+        self.reports.committed(height, block.header.sweep_steps, goes_on, executed.bound);
+        let storing = Storing { block, seal, executed, spent: self.take_draft(&parent) };
         self.start(Running::Committing(ticket), Task::Commit(storing));
-    }
-
-    /// After a stall, all have a backlog to take in.
-    fn notice_stall(&mut self) {
-        if let Some(state) = self.forks.committed()
-            && self.last_commit.is_some_and(|(at, _)| self.is_stall(self.now.saturating_sub(at)))
-        {
-            self.peers.stall(state.height() + 1);
-        }
     }
 
     /// A node to which a block comes much later than its stamp says was paused or cut off. One that is only slow
@@ -229,13 +188,8 @@ impl Producer {
         if idle > Some(between.saturating_add(self.params.budget()))
             && self.waits.of(header, self.now).is_zero()
         {
-            self.standing.fault(parent.height(), self.now);
-            self.staging.iter_mut().for_each(Staging::forget_speed);
+            self.standing.fault(parent.height());
         }
-    }
-
-    fn is_stall(&self, wait: Duration) -> bool {
-        wait > self.params.block_time() * STALL_BLOCKS
     }
 
     fn take_draft(&mut self, parent: &Hash) -> Option<Ahead> {
@@ -258,7 +212,7 @@ impl Producer {
     }
 
     fn start(&mut self, running: Running, task: Task) {
-        (self.running, self.background) = (Some(running), self.background.map(|_| true));
+        self.running = Some(running);
         self.outputs.push(Output::Job(Job(Box::new(task))));
     }
 }

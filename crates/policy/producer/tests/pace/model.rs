@@ -1,12 +1,11 @@
-//! Validators whose true costs the pace does not know, with 6 s slots and a budget of 2 s.
+//! Validators with modelled costs, 6 s slots and a budget of 2 s.
+//!
+//! Weights are honest: a full block takes the slowest machine that founds the network half the budget.
 
 use std::{collections::VecDeque, time::Duration};
 use stepwise_producer::{
     Work,
-    pace::{
-        Capacity, Chunk, FULL_SPEED_BLOCKS, Limiter, MAX_STEPS, Measured, Pace, Peers, Plan, Probe, Rate,
-        Report, Staged, Standing, Step, Swept, staging_time,
-    },
+    pace::{Limiter, Next, Rate, Report, Reports, Staged, Standing, fuse, sweep_fuse},
 };
 use stepwise_types::{Hash, Height, Params, PublicKey};
 
@@ -16,9 +15,12 @@ const SLOT: Duration = Duration::from_secs(6);
 /// The calls that the engine runs whatever the time.
 const UNTIMED_CALLS: u32 = 500;
 
-/// The most steps in a block, and the most that a machine stages ahead.
-const ALLOWANCE: usize = 192;
-const LOOKAHEAD: u32 = 400;
+/// The most steps in a block, and the most that a machine has room to stage ahead.
+const ALLOWANCE: u32 = 384;
+const ROOM: u32 = 3 * ALLOWANCE;
+
+/// Steps that cannot be staged weigh an eighth of a full block, so they take the minimum machine this long.
+const UNSTAGED_TIME: Duration = Duration::from_millis(125);
 
 /// How a validator takes part.
 #[derive(Clone, Copy, PartialEq)]
@@ -28,7 +30,7 @@ pub enum Role {
     Late,
     /// It misses blocks, and catches up on them once it has another role.
     Away,
-    /// It asks the sweep to ease for ever.
+    /// It says for ever that it is catching up.
     LyingBehind,
     LyingLow,
     LyingHigh,
@@ -60,7 +62,6 @@ pub struct Machine {
     /// Added to the next block's execution, or to its commit.
     pub pause_ms: u32,
     pub stall_ms: u32,
-    pace: Pace,
     /// In thousandths of a step.
     staged: u32,
     work: Work,
@@ -75,26 +76,27 @@ pub struct Machine {
 pub struct Network {
     pub machines: Vec<Machine>,
     /// Only the leader's matter.
-    peers: Peers,
+    reports: Reports,
+    /// The slowness of the minimum machine.
+    pub minimum: u32,
+    /// The calls in a full block, if the operators have not chosen them by that machine.
+    pub limit: Option<u32>,
     pub leader: usize,
     pub height: Height,
-    pub lag: u64,
     pub is_enactment: bool,
-    /// Whether new code begins a fold.
-    pub folds: bool,
     pub is_awaited: bool,
     /// Whether the next block's leader lies, and takes no steps.
     pub is_withheld: bool,
     /// The earlier proposals of each height.
     pub failed: u32,
-    /// Block H, once there has been one. Until then the sweep stays at full speed.
-    enacted_at: Option<Height>,
+    enacted_at: Height,
     draws: u64,
 }
 
 /// A block, and how it went.
 pub struct Block {
-    pub plan: Plan,
+    pub steps: u32,
+    pub calls: u32,
     /// The time of the slowest validator that is present and does not lie, with its wait for staging.
     pub slowest: Duration,
     pub held_by: Option<usize>,
@@ -102,6 +104,8 @@ pub struct Block {
     pub behind: usize,
     /// What it takes the slowest of those, apart from staging.
     pub slowest_replay: Duration,
+    /// The same with its wait for staging.
+    pub longest_wait: Duration,
     /// Whether it left calls waiting.
     pub is_full: bool,
 }
@@ -132,7 +136,6 @@ impl Machine {
             sync_ms: 5,
             pause_ms: 0,
             stall_ms: 0,
-            pace: Pace::new(&params()),
             staged: 0,
             work: Work::default(),
             standing: Standing::default(),
@@ -143,17 +146,9 @@ impl Machine {
         }
     }
 
-    /// Forgets what it has measured and staged, and probes itself. The probe sees two thirds of a call.
-    pub fn restart(&mut self, is_cold: bool) {
-        (self.pace, self.staged, self.rate) = (Self::new(0).pace, 0, Rate::default());
-        self.pace.calibrate(
-            Probe {
-                signature: Duration::ZERO,
-                account: self.time(self.call_us) * 2 / 3,
-                commit: Duration::ZERO,
-            },
-            is_cold,
-        );
+    /// Forgets what it has measured and staged.
+    pub fn restart(&mut self) {
+        (self.staged, self.rate) = (0, Rate::default());
     }
 
     fn time(&self, micros: u32) -> Duration {
@@ -165,23 +160,21 @@ impl Machine {
     }
 
     /// Stages in the time that the last block has left, and gives its rate.
-    fn stage(&mut self, age: Height) -> u32 {
+    fn stage(&mut self) -> u32 {
         let idle = SLOT.saturating_sub(self.work.total() + self.work.recovery);
         let (own, each) =
             (idle.saturating_sub(self.time(self.admission_us * self.calls)), self.time(1000 * self.step_ms));
         if self.stages() {
             let steps = (1000 * own.as_nanos() / each.as_nanos()) as u32;
-            self.staged = (self.staged + steps).min(1000 * LOOKAHEAD);
-            self.rate.observe(steps.into(), Some(idle));
-            self.rate.keep(steps.max(self.staged).into());
+            self.staged = (self.staged + steps).min(1000 * ROOM);
+            self.rate.observe(steps.into(), SLOT, SLOT);
         }
-        let time = staging_time(&params(), age, self.work.total() - self.work.sweep, self.work.sweep);
-        self.rate.weight_in(time).map_or(u32::MAX, |steps| (steps as u32 / 1000).max(1))
+        self.rate.steps_in(SLOT, 1000)
     }
 
-    /// Spends a slot on the blocks that it has missed, and says whether it asks the sweep to ease.
+    /// Spends a slot on the blocks that it has missed, and says whether it tells the leader that it is behind.
     fn catch_up(&mut self, tip: Height) -> bool {
-        self.standing.start(self.backlog[0].0 - 1, SLOT * tip as u32);
+        self.standing.start(self.backlog[0].0 - 1);
         self.replayed += SLOT;
         let time = |work: &Work| work.total() + work.recovery;
         while let Some((height, work)) = self.backlog.pop_front_if(|(_, work)| time(work) <= self.replayed) {
@@ -192,33 +185,34 @@ impl Machine {
             self.work =
                 Work { recovery: SLOT.saturating_sub(std::mem::take(&mut self.replayed)), ..Work::default() };
         }
-        self.standing.asks_to_ease(
-            tip - self.backlog.len() as Height,
-            tip,
-            SLOT * (tip as u32 + 1),
-            &params(),
-        )
+        self.standing.says_behind(tip - self.backlog.len() as Height, tip, SLOT * (tip as u32 + 1), &params())
     }
 
-    fn step(&self, index: u32, kind: Step) -> Step {
+    /// A step's time, and what it writes.
+    fn step(&self, index: u32) -> (Duration, u64) {
         let hard = self.hard.filter(|(from, ..)| index >= *from);
         let (ms, mib) = hard.map_or((self.step_ms, self.step_mib), |(_, ms, mib)| (ms, mib));
-        let is_staged = self.stages();
-        let (micros, mib) = if is_staged { (self.adopt_us, 0) } else { (1000 * ms, mib) };
-        Step { time: self.time(micros), bytes: u64::from(mib) << 20, is_adopted: is_staged, ..kind }
+        let (micros, mib) = if self.stages() { (self.adopt_us, 0) } else { (1000 * ms, mib) };
+        (self.time(micros), u64::from(mib) << 20)
+    }
+
+    fn sweep(&self, steps: u32) -> Duration {
+        (0..steps).map(|index| self.step(index).0).sum()
     }
 
     fn is_absent(&self) -> bool {
         self.role == Role::Away || !self.backlog.is_empty()
     }
 
-    fn capacity(&self, kind: Step) -> Capacity {
-        let (mut done, ready) =
-            (Vec::new(), if self.stages() { self.staged as usize / 1000 } else { usize::MAX });
-        while done.len() < ALLOWANCE.min(ready) && self.pace.wants_step(&done) {
-            done.push(self.step(done.len() as u32, kind));
-        }
-        self.pace.capacity(&done)
+    /// The steps that it runs ahead.
+    fn ready(&self, most_unstaged: u32) -> u32 {
+        let most = if self.stages() { ALLOWANCE.min(self.staged / 1000) } else { most_unstaged };
+        let mut spent = Duration::ZERO;
+        let fits = |index: &u32| {
+            spent += self.step(*index).0;
+            *index == 0 || spent <= sweep_fuse(&params())
+        };
+        (0..most).take_while(fits).count() as u32
     }
 
     fn execution(&self, calls: u32) -> Duration {
@@ -234,36 +228,21 @@ impl Machine {
         u64::from(self.call_bytes) * u64::from(calls)
     }
 
-    fn run(&mut self, height: Height, plan: Plan, kind: Step, mut draw: impl FnMut() -> u32) -> Duration {
+    fn run(&mut self, height: Height, (steps, calls): (u32, u32), mut draw: impl FnMut() -> u32) -> Duration {
         let noise = self.noise;
         let mut noisy = |time: Duration| time * (100 - noise + (draw() + draw()) * noise / 255) / 100;
-        let steps = Vec::from_iter((0..plan.steps).map(|index| self.step(index, kind)));
-        let (transactions, sweep_bytes) =
-            (u64::from(plan.transactions), steps.iter().map(|it| it.bytes).sum());
+        let sweep_bytes: u64 = (0..steps).map(|index| self.step(index).1).sum();
         let once = |ms: &mut u32| Duration::from_millis(std::mem::take(ms).into());
-        let execution = noisy(self.execution(plan.transactions)) + once(&mut self.pause_ms);
-        let writing = (sweep_bytes + self.written_bytes(plan.transactions)) / u64::from(self.disk_mib_s);
+        let execution = noisy(self.execution(calls)) + once(&mut self.pause_ms);
+        let writing = (sweep_bytes + self.written_bytes(calls)) / u64::from(self.disk_mib_s);
         let commit =
             noisy(Duration::from_micros(1000 * u64::from(self.sync_ms) + writing)) + once(&mut self.stall_ms);
-        let adopted_steps = steps.iter().filter(|step| step.is_adopted).count() as u64;
-        let commit = commit + self.time(self.link_us) * adopted_steps as u32;
-        self.pace.observe(Measured {
-            due: 0,
-            transactions,
-            execution,
-            running: Some(execution * 6 / 10),
-            written_bytes: self.written_bytes(plan.transactions),
-            adopted_steps,
-            sweep_bytes,
-            commit,
-            is_enactment: kind.is_enactment,
-            ..Measured::default()
-        });
-        let missing = if self.stages() { (1000 * plan.steps).saturating_sub(self.staged) } else { 0 };
-        let (sweep, recovery) = (steps.iter().map(|step| step.time).sum(), self.time(self.step_ms) * missing);
+        let commit = commit + self.time(self.link_us) * steps;
+        let missing = if self.stages() { (1000 * steps).saturating_sub(self.staged) } else { 0 };
+        let (sweep, recovery) = (self.sweep(steps), self.time(self.step_ms) * missing);
         self.work =
             Work { sweep, execution, commit, recovery, catching_up: self.is_absent(), ..Work::default() };
-        (self.staged, self.calls) = (self.staged.saturating_sub(1000 * plan.steps), plan.transactions);
+        (self.staged, self.calls) = (self.staged.saturating_sub(1000 * steps), calls);
         if self.is_absent() {
             self.backlog.push_back((height, self.work));
             return Duration::ZERO;
@@ -276,121 +255,118 @@ impl Machine {
 impl Network {
     pub fn new(slowness: impl Iterator<Item = u32>) -> Self {
         let machines = Vec::from_iter(slowness.map(Machine::new));
-        let peers = Peers::new(Some(key(0)), (0..machines.len()).map(key));
         Self {
+            reports: Reports::new(Some(key(0)), (0..machines.len()).map(key)),
+            minimum: machines.iter().map(|it| it.slowness).max().unwrap(),
+            limit: None,
             machines,
-            peers,
             leader: 0,
             height: 0,
-            lag: 0,
             is_enactment: false,
-            folds: false,
             is_awaited: false,
             is_withheld: false,
             failed: 0,
-            enacted_at: None,
+            enacted_at: 1,
             draws: 0,
         }
     }
 
-    /// Has a leader take over that has heard nobody. Like a node that starts, it finds the last block's calls on disk.
+    /// Has a leader take over that has heard nobody.
     pub fn lead(&mut self, leader: usize) {
-        (self.leader, self.peers) =
-            (leader, Peers::new(Some(key(leader)), (0..self.machines.len()).map(key)));
-        self.peers.carry(self.machines[leader].calls);
+        (self.leader, self.reports) =
+            (leader, Reports::new(Some(key(leader)), (0..self.machines.len()).map(key)));
     }
 
-    pub fn stall(&mut self) {
-        self.peers.stall(self.height + 1);
+    /// The calls in a full block. They weigh what they cost most machines, on the slowest disk.
+    fn full(&self) -> u32 {
+        let call_us = self.machines.iter().map(|it| it.call_us).min().unwrap();
+        let writing_ns = self.machines.iter().map(|it| 1000 * it.call_bytes / it.disk_mib_s).max().unwrap();
+        self.limit.unwrap_or(BUDGET.as_nanos() as u32 / 2 / (10 * call_us * self.minimum + writing_ns))
+    }
+
+    /// The steps that a block may have if they cannot be staged: one at least.
+    fn most_unstaged(&self) -> u32 {
+        let (minimum, mut spent) =
+            (Machine { slowness: self.minimum, ..self.machines[0].clone() }, Duration::ZERO);
+        let fits = |index: &u32| {
+            let (time, bytes) = minimum.step(*index);
+            spent += time + Duration::from_micros(bytes / u64::from(minimum.disk_mib_s));
+            *index == 0 || spent <= UNSTAGED_TIME
+        };
+        (0..ALLOWANCE).take_while(fits).count() as u32
     }
 
     pub fn block(&mut self, waiting: u32) -> Block {
         self.height += 1;
-        let (height, is_enactment) = (self.height, std::mem::take(&mut self.is_enactment));
-        let kind = Step { is_enactment, is_awaited: self.is_awaited, ..Step::default() };
-        self.enacted_at = is_enactment.then_some(height).or(self.enacted_at);
-        let (age, mut late) = (self.enacted_at.map_or(0, |at| height - at), Vec::new());
+        let (height, full, mut late) = (self.height, self.full(), Vec::new());
+        let most_unstaged = self.most_unstaged();
+        if std::mem::take(&mut self.is_enactment) {
+            self.enacted_at = height;
+        }
         let leader_first = (0..self.machines.len()).cycle().skip(self.leader).take(self.machines.len());
         for index in leader_first {
             let machine = &mut self.machines[index];
             if machine.role != Role::Away && machine.is_absent() && machine.catch_up(height - 1) {
-                self.peers.hear_staged(key(index), Staged::BEHIND);
+                self.reports.hear_staged(key(index), Staged::BEHIND);
             }
             if machine.is_absent() {
                 continue;
             }
-            let (rate, capacity) = (machine.stage(age), machine.capacity(kind));
-            let staged = Staged { steps: machine.staged / 1000, rate };
-            let lie = |most: u32, steps| {
-                let capacity = Capacity { transactions: most, floor: most, beside_step: vec![most; steps] };
-                (Some(capacity), Some(Staged { steps: most, rate: most.max(1) }))
-            };
-            let report = |capacity| Report { height, time_ms: 0, capacity };
-            let (capacity, staged) = match machine.role {
+            let (rate, ready) = (machine.stage(), machine.ready(most_unstaged));
+            let (staged, report) =
+                (Staged { steps: machine.staged / 1000, rate }, |ready| Report::new(height, ready, 0));
+            let (staged, report) = match machine.role {
                 _ if index == self.leader => {
-                    let chunk = Chunk { is_all: false, leaves_slack: age >= FULL_SPEED_BLOCKS };
-                    self.peers.set_own(report(capacity), staged, chunk);
+                    let (enacted_at, is_awaited) = (Some(self.enacted_at), self.is_awaited);
+                    let next = Next { height, enacted_at, is_awaited, can_be_staged: machine.stages() };
+                    self.reports.set_own(next, ready, staged);
                     continue;
                 }
                 Role::Late => {
-                    late.push((index, report(capacity), staged));
+                    late.push((index, report(ready), staged));
                     continue;
                 }
-                Role::Honest => (Some(capacity), Some(staged)),
-                Role::Away => (None, None),
-                Role::LyingBehind => (None, Some(Staged::BEHIND)),
-                Role::LyingLow => lie(0, 0),
-                Role::LyingHigh => lie(u32::MAX, MAX_STEPS),
+                Role::Honest | Role::Away => (staged, Some(report(ready))),
+                Role::LyingBehind => (Staged::BEHIND, None),
+                Role::LyingLow => (Staged { steps: 0, rate: 1 }, Some(report(0))),
+                Role::LyingHigh => (Staged { steps: u32::MAX, rate: u32::MAX }, Some(report(u32::MAX))),
             };
-            staged.into_iter().for_each(|staged| self.peers.hear_staged(key(index), staged));
-            capacity.into_iter().for_each(|capacity| self.peers.hear(key(index), report(capacity)));
+            self.reports.hear_staged(key(index), staged);
+            report.inspect(|report| self.reports.hear(key(index), report));
         }
 
-        let limits = self.peers.limits_to_lead();
-        let (leader, plan) = (&self.machines[self.leader], limits.plan(waiting, self.lag, self.failed));
-        let orders = leader.pace.orders(plan, is_enactment && self.folds);
-        let cut = (0..plan.transactions).step_by(16).find(|&run| {
-            run >= UNTIMED_CALLS && leader.running(run) >= orders.deadline
-                || orders.write_limit.is_reached(run as usize, leader.written_bytes(run))
-        });
-        let steps = if std::mem::take(&mut self.is_withheld) { 0 } else { plan.steps };
-        let plan = Plan { steps, transactions: cut.unwrap_or(plan.transactions), ..plan };
-        self.peers
-            .committed(height, Some(Swept { steps: plan.steps, calls: plan.transactions, bound: None }));
-        let held_by = match self.peers.limiter() {
+        let steps = if std::mem::take(&mut self.is_withheld) { 0 } else { self.reports.steps(self.failed) };
+        let leader = &self.machines[self.leader];
+        let allowed = fuse(&params()) - leader.sweep(steps).min(sweep_fuse(&params()));
+        let mut batches = (UNTIMED_CALLS..waiting.min(full)).step_by(16);
+        let calls = batches.find(|&run| leader.running(run) >= allowed).unwrap_or(waiting.min(full));
+        self.reports.committed(height, steps, true, None);
+        let held_by = match self.reports.limiter() {
             Some(Limiter::Slow(it) | Limiter::CatchingUp(it)) => (0..).find(|&index| key(index) == it),
             _ => None,
         };
-        if waiting <= plan.transactions {
-            self.peers.carry(waiting);
-        }
         for (index, report, staged) in late {
-            self.peers.hear_staged(key(index), staged);
-            self.peers.hear(key(index), report);
+            self.reports.hear_staged(key(index), staged);
+            self.reports.hear(key(index), &report);
         }
 
         let mut draw = || {
             self.draws += 1;
             u32::from(Hash::of(&self.draws.to_le_bytes()).0[0])
         };
-        let times = self
-            .machines
-            .iter_mut()
-            .map(|machine| (machine.role, machine.run(height, plan, kind, &mut draw)));
+        let times = self.machines.iter_mut().map(|it| (it.role, it.run(height, (steps, calls), &mut draw)));
         let honest = times.filter(|(role, _)| !matches!(role, Role::LyingLow | Role::LyingHigh));
+        let slowest = honest.map(|(_, time)| time).max().unwrap();
+        let absent = || self.machines.iter().filter(|it| it.is_absent());
         Block {
-            plan,
-            is_full: plan.transactions < waiting,
-            slowest: honest.map(|(_, time)| time).max().unwrap(),
+            steps,
+            calls,
+            is_full: calls < waiting,
+            slowest,
             held_by,
-            slowest_replay: self
-                .machines
-                .iter()
-                .filter(|it| it.is_absent())
-                .map(|it| it.work.total())
-                .max()
-                .unwrap_or_default(),
-            behind: self.machines.iter().filter(|it| it.is_absent()).count(),
+            slowest_replay: absent().map(|it| it.work.total()).max().unwrap_or_default(),
+            longest_wait: absent().map(|it| it.work.total() + it.work.recovery).max().unwrap_or_default(),
+            behind: absent().count(),
         }
     }
 }

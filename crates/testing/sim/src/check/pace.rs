@@ -30,7 +30,8 @@ pub fn check(record: &Record) -> Result<()> {
     pace(Span::Window, SLOWING_UNDER_CEILING, record)
 }
 
-/// The checker `pace`, if the steps of a migration's blocks are added up from its start to its end.
+/// The checker `pace`, if the steps of a migration's blocks are added up from its start to its end. No block is
+/// asked for more than the migration had left.
 pub fn pace_over_each_migration(record: &Record) -> Result<()> {
     pace(Span::Migration, SLOWING_UNDER_CEILING, record)
 }
@@ -38,6 +39,14 @@ pub fn pace_over_each_migration(record: &Record) -> Result<()> {
 /// The checker `pace`, if a ceiling excuses no further slowing.
 pub fn pace_whatever_the_ceiling(record: &Record) -> Result<()> {
     pace(Span::Window, SLOWING, record)
+}
+
+/// What the steps from this block to its migration's end take, each as a whole one. Nothing if the run has no such end.
+fn work_left(record: &Record, from: &Header) -> Option<Duration> {
+    let later = &record.chain[from.height as usize - 1..];
+    let end = later.iter().position(|it| !it.block.header.migration.phase.is_open())?;
+    let steps = later[..=end].iter().map(|it| it.block.header.sweep_steps).sum();
+    Some(record.scenario.costs.longest_sweep(steps, u64::from(steps) * record.scenario.params.step_weight))
 }
 
 fn pace(span: Span, slowing_under_ceiling: u32, record: &Record) -> Result<()> {
@@ -54,7 +63,9 @@ fn pace(span: Span, slowing_under_ceiling: u32, record: &Record) -> Result<()> {
         let slowing = if slowing > 1 && is_bounded { slowing_under_ceiling } else { slowing };
         // Each block that waits, and each proposal that has failed, halves the steps.
         let parts = (SLOT_PARTS * slowing) << (lag.saturating_sub(1) + failed).min(16);
-        (lag < EMPTY_AT_LAG).then(|| (time, entry.state.last_params().block_time() / parts, failed))
+        let least = entry.state.last_params().block_time() / parts;
+        let left = work_left(record, header).filter(|_| matches!(span, Span::Migration));
+        (lag < EMPTY_AT_LAG).then(|| (time, left.map_or(least, |left| least.min(left)), failed))
     };
     let paced = Vec::from_iter(record.chain.iter().map(|entry| (&entry.block.header, times(entry))));
     let mut last_code = None;
@@ -71,8 +82,7 @@ fn pace(span: Span, slowing_under_ceiling: u32, record: &Record) -> Result<()> {
         let steps = |blocks: &[(&Header, _)]| Vec::from_iter(blocks.iter().map(|it| it.0.sweep_steps));
         let spans = match span {
             Span::Window => run.windows(WINDOW_BLOCKS),
-            // The last of them may have had less work left than the least pace asks for.
-            Span::Migration => run[..run.len() - 1].windows(run.len() - 1),
+            Span::Migration => run.windows(run.len()),
         };
         for blocks in spans {
             let (first, times) = (blocks[0].0.height, blocks.iter().filter_map(|it| it.1));

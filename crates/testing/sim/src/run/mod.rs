@@ -25,7 +25,6 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use stepwise_host::{Task, sim::Sim};
-use stepwise_producer::pace::RECOVERY_BLOCKS;
 use stepwise_timekeeper::FaultKind;
 use stepwise_types::{Height, quorum};
 use watch::Watch;
@@ -182,7 +181,7 @@ impl Run {
             && watch.height >= latest
             && self.world.endpoints[number].node().is_some()
         {
-            *until = latest + RECOVERY_BLOCKS;
+            *until = latest + Height::from(stepwise_timekeeper::RETURN_BLOCKS);
         }
     }
 

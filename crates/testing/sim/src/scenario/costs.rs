@@ -79,10 +79,9 @@ impl Costs {
             Effort::Step { unstaged_weight } => {
                 self.converting(unstaged_weight + self.step_weight / ADOPTION_PARTS)
             }
-            Effort::Signatures(calls)
-            | Effort::Calls(calls)
-            | Effort::Roots(calls)
-            | Effort::Probe(calls) => CALL_PART * calls as u32,
+            Effort::Signatures(calls) | Effort::Calls(calls) | Effort::Roots(calls) => {
+                CALL_PART * calls as u32
+            }
             // The disk writes a byte in 4 ns.
             Effort::Commit { sweep_bytes, .. } => self.commit + Duration::from_nanos(4 * sweep_bytes),
         }

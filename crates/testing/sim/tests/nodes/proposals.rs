@@ -1,6 +1,12 @@
-//! Blocks whose calls meet a bug, as every node that runs them would.
+//! Blocks whose calls meet a bug, as every node that runs them would, or take their leader too long.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use stepwise_engine::{Fault, Stager, State, item};
 use stepwise_fixtures::ledger::{Chain, RUNTIMES, code, transfer};
 use stepwise_producer::{Answer, Commit, Event, Machine, Offer, Output, Producer, Request};
@@ -24,7 +30,8 @@ fn inconsistent() -> (Chain, Producer) {
     let mut chain = Chain::new(&[]);
     let unreadable = vec![(item::account_key("odd").0.to_vec(), Some(vec![1]))];
     let tree = chain.store.empty().apply(Range::Headers, unreadable).unwrap();
-    let genesis = Genesis { ledger_root: tree.ledger_root(), ..chain.state.genesis_document().clone() };
+    let mut genesis = Genesis { ledger_root: tree.ledger_root(), ..chain.state.genesis_document().clone() };
+    genesis.params.block_weight = 600_000_000;
     chain.state = State::genesis(RUNTIMES.clone(), tree, &genesis, &code("marrow-v1")).unwrap();
     let mut producer = Producer::new(&genesis, None);
     producer.settle(&Idle, Event::Start(chain.state.clone(), Stager::new(chain.store.clone())));
@@ -53,6 +60,45 @@ fn a_leader_leaves_out_a_call_that_meets_a_bug() {
     assert_eq!(built.block.body.transactions, Vec::from_iter(sound.into_iter().map(|it| it.1)));
     assert_eq!(built.set_aside, Vec::from_iter(odd.iter().map(|it| it.1.id(chain.state.chain_id()))));
     chain.state.draft().unwrap().apply(&built.block).unwrap();
+}
+
+/// Each look at its clock takes so long.
+struct Slow(Duration, AtomicU32);
+
+impl Machine for Slow {
+    fn now(&self) -> Duration {
+        self.0 * self.1.fetch_add(1, Relaxed)
+    }
+
+    fn commit(&self, _: Commit<'_>) -> Option<Duration> {
+        Some(Duration::ZERO)
+    }
+}
+
+#[test]
+fn a_leader_stops_at_half_the_budget_and_says_so() {
+    for is_slow in [false, true] {
+        let (mut chain, mut producer) = inconsistent();
+        let machine = Slow(chain.state.params().budget() / 100 * is_slow.into(), AtomicU32::new(0));
+        let transactions = Vec::from_iter((0..3000).map(|_| chain.sign(&transfer("even", "other", 1))));
+        let parent = chain.state.header().hash();
+        let offer = Offer { parent, time_ms: 1, governance: Vec::new(), transactions, late: None };
+        let mut ask = |request| producer.settle(&machine, Event::Asked(0, request)).into_iter();
+        let built = ask(Request::Build(offer)).find_map(|it| match it {
+            Output::Answer(_, Answer::Built(built)) => Some(Arc::new(built.block)),
+            _ => None,
+        });
+        let stored =
+            ask(Request::Commit { block: built.unwrap(), seal: None, catching_up: false }).find_map(|it| {
+                match it {
+                    Output::Committed { transactions, work, .. } => Some((transactions, work)),
+                    _ => None,
+                }
+            });
+        let (transactions, work) = stored.unwrap();
+        assert_eq!((work.blew_fuse, transactions < 3000), (is_slow, is_slow), "{transactions}: {work:?}");
+        assert!(transactions > 0 && work.execution <= chain.state.params().budget() * 6 / 10, "{work:?}");
+    }
 }
 
 #[test]

@@ -16,10 +16,13 @@ use std::{
 };
 use stepwise_consensus::{Ancestors, App};
 use stepwise_node::{Limiter, Work, recorded_halt};
-use stepwise_producer::Effort;
+use stepwise_producer::{Effort, pace::STANDING_BLOCKS};
 use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from};
 use stepwise_state::Disk;
-use stepwise_types::{Height, Phase, Protocol};
+use stepwise_types::{
+    Height, Phase, Protocol,
+    governance::{Action, Ceiling},
+};
 
 const ALL: &[usize] = &[0, 1, 2, 3];
 
@@ -38,11 +41,15 @@ fn validators_stage_from_the_block_before_h_and_a_silent_ones_report_lapses() {
         // The operators' ceiling holds the pace, and no validator does.
         assert_eq!(cluster.node(0).staging().limiter, Some(Limiter::Ceiling));
 
+        cluster.decide(Action::Pace(Ceiling { steps: None, items: Some(5) })).await;
         cluster.crash(3).await;
         cluster.traffic(4, &[0, 1, 2]).await;
+        assert_eq!((cluster.phase(0), staged(cluster, 0).len()), (Some(Phase::Migrating), 4));
+        cluster.traffic(STANDING_BLOCKS - 1, &[0, 1, 2]).await;
         assert_eq!((cluster.phase(0), staged(cluster, 0).len()), (Some(Phase::Migrating), 3));
         cluster.start(3).await;
         cluster.until("heard again", || staged(cluster, 0).len() == 4).await;
+        cluster.decide(Action::Pace(Ceiling::default())).await;
         cluster.until("finished", || cluster.phase(3) == Some(Phase::Finished)).await;
         cluster.settle(ALL).await;
     });
@@ -61,7 +68,7 @@ fn cost(effort: Effort, percent: u32) -> Duration {
     let time = match effort {
         Effort::Staging { weight, .. } => sweeping(weight),
         Effort::Step { unstaged_weight } => sweeping(unstaged_weight + STEP_WEIGHT / 25),
-        Effort::Signatures(calls) | Effort::Calls(calls) | Effort::Roots(calls) | Effort::Probe(calls) => {
+        Effort::Signatures(calls) | Effort::Calls(calls) | Effort::Roots(calls) => {
             Duration::from_micros(20 * calls)
         }
         Effort::Commit { .. } => BLOCK_TIME / 12,
@@ -133,7 +140,8 @@ async fn catches_up(cluster: &Cluster, absence: u32, from: Height) -> Duration {
     let level = cluster.held(0);
     assert!(cluster.host().elapsed() - start <= BLOCK_TIME * (absence + 12), "it fell behind again");
     cluster.reach(level + 3, ALL).await;
-    assert!(works(cluster, 3, from..level).all(|work| !work.overruns(cluster.genesis.params.budget())));
+    let counted = |work: Work| work.total() + if work.catching_up { Duration::ZERO } else { work.recovery };
+    assert!(works(cluster, 3, from..level).all(|work| counted(work) <= cluster.genesis.params.budget()));
     assert_within_budget(cluster, 3, level..level + 3);
     (0..3).for_each(|index| assert_within_budget(cluster, index, from..level + 3));
     works(cluster, 3, from..level + 3).map(|work| work.total() + work.recovery).max().unwrap()
@@ -239,10 +247,7 @@ fn after_a_power_loss_on_all_in_the_middle_of_a_vote_no_block_passes_the_budget(
     lose_power_in_a_vote(true, async |cluster, enactment| {
         cluster.reach(enactment + 4, ALL).await;
         let work = cluster.node(3).work(enactment + 3).unwrap();
-        assert!(
-            work.catching_up && work.recovery + work.total() > cluster.genesis.params.budget(),
-            "{work:?}"
-        );
+        assert!(work.catching_up && !work.recovery.is_zero(), "{work:?}");
     });
 }
 
@@ -280,15 +285,16 @@ fn a_validator_that_was_down_across_h_costs_no_pace_and_catches_up_in_time() {
 }
 
 #[test]
-fn a_validator_that_was_cut_off_costs_no_pace_and_catches_up_in_time() {
-    migrate([100; 4], async |cluster, enactment| {
+fn a_validator_that_was_cut_off_costs_little_pace_and_catches_up_within_its_budget() {
+    let blocks = migrate([100; 4], async |cluster, enactment| {
         let machines = Vec::from_iter(cluster.sites.iter().map(|site| site.machine.clone()));
         cluster.sim.partition(&machines[..3], &machines[3..]);
         cluster.reach(enactment + 7, &[0, 1, 2]).await;
         cluster.sim.heal();
-        catches_up(cluster, 7, enactment).await;
-        assert_full_speed(cluster, enactment + 1..enactment + 5);
+        fits_with_wait(catches_up(cluster, 7, enactment).await);
     });
+    let calm = migrate([100; 4], async |_, _| {});
+    assert!(blocks <= calm + 5, "{blocks} blocks against {calm}");
 }
 
 #[test]

@@ -53,8 +53,7 @@ fn the_least_pace_holds_over_a_calm_migration() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_liar_leaves_a_migration_under_a_ceiling_the_least_pace() {
+fn a_liar_leaves_a_migration_under_a_ceiling_the_least_pace() {
     for usual in (0..8).map(calm) {
         let ceiling = Ceiling { steps: None, items: Some(40) };
         let record = passed(Scenario {
@@ -66,14 +65,13 @@ fn known_issue_a_liar_leaves_a_migration_under_a_ceiling_the_least_pace() {
             longest_memo: 20,
             ..usual
         });
-        check::pace_whatever_the_ceiling(&record).expect("known issue");
+        check::pace_whatever_the_ceiling(&record).unwrap();
     }
 }
 
 /// Each step costs 20 times its weight. After a congestion, blocks follow each other with no slot to stage in.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_validator_at_half_speed_keeps_its_budget_after_a_late_block() {
+fn a_validator_at_half_speed_keeps_its_budget_after_a_late_block() {
     for usual in (0..32).map(calm) {
         let costs = Costs::even(&usual.params).with_step(usual.params.budget() / 6);
         let violations = check::judge(&simulate(Scenario {
@@ -85,9 +83,6 @@ fn known_issue_a_validator_at_half_speed_keeps_its_budget_after_a_late_block() {
             accounts: 600,
             ..usual
         }));
-        let is_overrun =
-            |it: &check::Violation| it.checker == "budget" && it.finding.starts_with("node 3 spent");
-        assert!(!violations.iter().any(is_overrun), "known issue: {violations:?}");
         assert!(violations.is_empty(), "{violations:?}");
     }
 }

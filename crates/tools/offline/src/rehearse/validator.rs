@@ -6,8 +6,7 @@ use std::{sync::Arc, time::Duration};
 use stepwise_chain::History;
 use stepwise_engine::{Applied, Stager, State, item::Item};
 use stepwise_producer::{
-    Answer, Built, Event, Job, Offer, Output, Producer, Request, Work,
-    pace::{Capacity, Update, preparing_time},
+    Answer, Built, Event, Job, Offer, Output, Producer, Request, Work, pace::preparing_time,
 };
 use stepwise_state::Scratch;
 use stepwise_types::{Block, Genesis, Hash, Transaction};
@@ -23,8 +22,6 @@ pub struct Validator {
     scratch: Scratch,
     /// The staging that waits for idle time.
     staging: Option<Job>,
-    /// The last report.
-    capacity: Capacity,
     /// What running and committing the last block took.
     busy: Duration,
     /// The next block is stamped no earlier than this.
@@ -47,7 +44,6 @@ struct Made {
     block: Arc<Block>,
     applied: Applied,
     set_aside: Vec<Hash>,
-    capacity: Capacity,
     work: Work,
     /// The wall time of the slot's staging.
     staging: Duration,
@@ -63,7 +59,6 @@ impl Validator {
             bench: Bench::new(scratch.store.clone(), history, *state.chain_id()),
             scratch,
             staging: None,
-            capacity: Capacity::default(),
             busy: Duration::ZERO,
             state,
             earliest_ms: 0,
@@ -76,7 +71,7 @@ impl Validator {
         Ok(validator)
     }
 
-    /// Lets the pace learn from a block that is thrown away, as a node's has from the blocks before H. Its commit
+    /// Warms the caches on a block that is thrown away, as the blocks before H do on a node. Its commit
     /// may remove files that the state is in, so the state is stored again, and the caller must open it again.
     pub fn warm_up(&mut self, calls: Vec<Transaction>) -> Result<(), Error> {
         self.bench.keeps_blocks = false;
@@ -85,7 +80,7 @@ impl Validator {
         Ok(self.bench.store.commit(self.state.tree(), &[])?)
     }
 
-    /// Goes on after `state`, and keeps what the pace has learned.
+    /// Goes on after `state`.
     pub fn start(&mut self, state: State) -> Result<(), Error> {
         self.state = state.clone();
         Prediction::of_next_block(&self.scratch, &state, self.bench.predicting.clone())?;
@@ -112,12 +107,17 @@ impl Validator {
     pub fn block(&mut self, arriving: Vec<Transaction>, is_real_time: bool) -> Result<BlockCost, Error> {
         let (parent, arrived) = (self.state.clone(), arriving.len() as u32);
         self.pool.admit(&parent, arriving)?;
-        let Made { block, applied, set_aside, capacity, work, staging } =
+        let Made { block, applied, set_aside, work, staging } =
             self.make(&parent, self.pool.offer(parent.rules().max_transactions_bytes), is_real_time)?;
         self.pack()?;
         let header = &block.header;
-        let (converting, calls) = (staging + work.sweep, work.total() - work.sweep);
-        self.slots.push(Slot { capacity, steps: header.sweep_steps, arriving: arrived, converting, calls });
+        self.slots.push(Slot {
+            arriving: arrived,
+            ran: applied.receipts.len() as u32,
+            limit: (parent.limits().calls * applied.receipts.len() as u64).checked_div(applied.calls_weight),
+            converting: staging + work.sweep,
+            calls: work.total() - work.sweep,
+        });
         self.pool.settle(&block, &applied, set_aside)?;
 
         let bytes = block.body.transactions.iter().map(|it| it.encoded_size() as u64).sum();
@@ -183,7 +183,7 @@ impl Validator {
             execution: work.execution.saturating_sub(noted.signatures),
             ..work
         };
-        Ok(Made { block, applied, set_aside, capacity: self.capacity.clone(), work, staging })
+        Ok(Made { block, applied, set_aside, work, staging })
     }
 
     /// Gives the answer, and the cost of the block that it committed.
@@ -203,7 +203,6 @@ impl Validator {
                 }
                 Output::Disagrees(_, disagreement) => return Err(Error::Fault(disagreement.reason)),
                 Output::Job(job) => self.staging = Some(job),
-                Output::Say(Update::Report(report)) => self.capacity = report.capacity,
                 Output::Say(_) | Output::FellBehind => {}
             }
         }
@@ -239,9 +238,10 @@ fn milliseconds(time: Duration) -> f64 {
 mod tests {
     use super::*;
     use crate::fixture::Chain;
+    use stepwise_producer::pace::{Report, Update};
     use stepwise_state::{MemDisk, Writing};
 
-    /// A leader that lacks a quorum's offers takes a sixteenth of the steps.
+    /// A leader that lacks a quorum's reports takes a sixteenth of the steps.
     #[test]
     fn on_a_chains_snapshot_it_waits_for_no_other_validator() {
         let (state, disk) = (Chain::new().state, || Arc::new(MemDisk::new()));
@@ -249,7 +249,7 @@ mod tests {
         let (scratch, history) =
             (Scratch::new(disk(), None, Writing::LikeNode), History::open(disk(), Default::default()));
         let mut validator = Validator::new(state, scratch.unwrap(), history.unwrap()).unwrap();
-        let report = stepwise_producer::pace::Report { height: 0, time_ms: 0, capacity: Capacity::default() };
+        let report = Report::new(0, 0, 0);
         validator.tell(Event::Heard(peer, Update::Report(report))).unwrap();
         assert_eq!(validator.producer.staged(), [], "it counts a peer");
     }

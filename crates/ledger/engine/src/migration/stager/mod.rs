@@ -43,7 +43,7 @@ struct Shared {
     work: Mutex<Option<Work>>,
     is_awaited: AtomicBool,
     owed: AtomicU32,
-    lookahead: AtomicU32,
+    piece_steps: AtomicU32,
     /// Whether the last piece was one of the census.
     has_just_counted: AtomicBool,
 }
@@ -83,7 +83,7 @@ impl Stager {
             work: Mutex::default(),
             is_awaited: AtomicBool::new(false),
             owed: AtomicU32::new(0),
-            lookahead: AtomicU32::new(u32::MAX),
+            piece_steps: AtomicU32::new(u32::MAX),
             has_just_counted: AtomicBool::new(false),
         }))
     }
@@ -122,8 +122,8 @@ impl Stager {
         let mut work = held.take().map_or_else(|| Work::new(store, terms.clone()), Ok)?;
         let publish = |table: &Table| published.store(Arc::new(table.clone()));
         (work.is_awaited, work.owed) = (is_awaited, owed);
-        (work.lookahead, work.block_waits) =
-            (self.0.lookahead.load(Relaxed), self.0.is_awaited.load(Relaxed));
+        (work.piece_steps, work.block_waits) =
+            (self.0.piece_steps.load(Relaxed), self.0.is_awaited.load(Relaxed));
         let worked = work.piece(state, migration, units, &publish);
         match worked {
             // Nothing is staged or left to do. Dropping `work` closes the files that it was appending to.
@@ -165,9 +165,9 @@ impl Stager {
         self.0.owed.store(steps, Relaxed);
     }
 
-    /// Says at how many staged steps it rests, unless a block waits.
-    pub fn set_lookahead(&self, steps: u32) {
-        self.0.lookahead.store(steps, Relaxed);
+    /// Says how many steps a piece may have, so that dear ones do not reach blocks in lumps.
+    pub fn set_piece_steps(&self, steps: u32) {
+        self.0.piece_steps.store(steps, Relaxed);
     }
 
     /// Whether the next steps after `state` are of a kind that it stages.

@@ -28,9 +28,6 @@ const PIECE_BYTES: u64 = 8 << 20;
 /// A piece weighs at most this many steps.
 const PIECE_STEPS: u64 = 4;
 
-/// The lookahead has so many pieces at least, so that dear steps do not reach blocks in lumps.
-const LEAST_PIECES: u32 = 16;
-
 /// It stages at most what this many of the heaviest blocks would take. One is being adopted while one is reported.
 const LOOKAHEAD_BLOCKS: u64 = 3;
 
@@ -59,8 +56,8 @@ pub(super) struct Work {
     pub is_awaited: bool,
     /// As in [`super::Stager::set_owed`].
     pub owed: u32,
-    /// As in [`super::Stager::set_lookahead`].
-    pub lookahead: u32,
+    /// As in [`super::Stager::set_piece_steps`].
+    pub piece_steps: u32,
     /// As in [`super::Stager::set_awaited`].
     pub block_waits: bool,
     is_published: bool,
@@ -88,7 +85,7 @@ impl Work {
             table: Table { terms, ..Table::default() },
             is_awaited: false,
             owed: 0,
-            lookahead: u32::MAX,
+            piece_steps: u32::MAX,
             block_waits: false,
             is_published: false,
             base: None,
@@ -192,8 +189,7 @@ impl Piece<'_> {
 
     /// Fills the first gaps, as far as the bounds allow. Says whether it did nothing.
     fn stage(&mut self, state: &State, migration: &Migration) -> Result<bool, Fault> {
-        let most_weight =
-            u64::from(self.work.lookahead / LEAST_PIECES).clamp(1, PIECE_STEPS) * self.units.step_weight;
+        let most_weight = u64::from(self.work.piece_steps).clamp(1, PIECE_STEPS) * self.units.step_weight;
         let (mut is_idle, mut urgent) = (true, None);
         while self.weight < most_weight / 2 && self.bytes < PIECE_BYTES / 2 {
             let outlook = Outlook::of(&self.work.table, state.tree(), migration, self.units, u32::MAX)?;
@@ -250,14 +246,14 @@ impl Piece<'_> {
         let most_bytes = lookahead_bytes(&self.base);
         let most_steps = LOOKAHEAD_BLOCKS * u64::from(state.most_steps()?);
         let ceiling = migration.ceiling.items.filter(|_| !migration.is_overdue(state.height() + 1));
-        let is_short = u64::from(ahead.steps) < most_steps.min(self.work.lookahead.into())
+        let is_short = u64::from(ahead.steps) < most_steps
                 && ceiling.is_none_or(|most| ahead.visited < most.saturating_mul(LOOKAHEAD_BLOCKS))
                 && ahead.bytes < most_bytes && self.work.table.cell_bytes() < LOOKAHEAD_CELL_BYTES
                 // An account in demand goes before work that is staged already.
                 && self.work.table.bytes() < 2 * most_bytes;
-        // The count of steps is an estimate. A block that waits needs the disk for its commit anyway.
-        let is_needed =
-            self.work.block_waits && u64::from(ahead.steps) < u64::from(self.work.owed) * 9 / 8 + PIECE_STEPS;
+        // The count of steps is an estimate. The next block needs the disk for the owed ones anyway.
+        let (steps, owed) = (u64::from(ahead.steps), u64::from(self.work.owed));
+        let is_needed = steps < if self.work.block_waits { owed * 9 / 8 + PIECE_STEPS } else { owed };
         Ok(is_needed || is_short && self.work.spool.free_bytes()? > RESERVE_BYTES)
     }
 

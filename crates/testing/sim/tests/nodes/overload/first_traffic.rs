@@ -37,7 +37,7 @@ fn a_first_block_with_room_to_spare_makes_no_node_queue_the_next() {
         for &node in ALL {
             cluster.start(node).await;
             cluster.node(node).model_costs(|effort| match effort {
-                Effort::Calls(calls) | Effort::Probe(calls) => Duration::from_micros(100 * calls),
+                Effort::Calls(calls) => Duration::from_micros(100 * calls),
                 _ => Duration::ZERO,
             });
         }

@@ -12,8 +12,7 @@ fn a_validator_that_was_paused_while_it_staged_does_not_take_itself_for_slow() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: pace-under-churn")]
-fn known_issue_three_blocks_keep_their_pace_after_a_short_pause() {
+fn three_blocks_keep_their_pace_after_a_short_pause() {
     keeps_the_pace_after_a_pause(3);
 }
 
@@ -31,14 +30,10 @@ fn keeps_the_pace_after_a_pause(blocks: u64) {
         cluster.pass(pause).await;
         cluster.sites[3].machine.set_paused(false);
         let keeps_pace = async {
-            // Its deadline makes it ask only after these.
             for height in enactment + 3..enactment + 3 + blocks {
                 cluster.reach(height, &[0]).await;
                 let limiter = cluster.node(0).staging().limiter;
-                assert!(
-                    !matches!(limiter, Some(Limiter::CatchingUp(_))),
-                    "known issue: pace-under-churn: block {height} eased"
-                );
+                assert!(!matches!(limiter, Some(Limiter::CatchingUp(_))), "block {height} was held");
             }
         };
         futures::join!(keeps_pace, catches_up(cluster, 2, enactment + 1));

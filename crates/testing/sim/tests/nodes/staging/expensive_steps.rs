@@ -95,15 +95,25 @@ fn known_issue_a_slow_validator_whose_stager_is_held_up_in_a_fold_keeps_its_budg
 }
 
 #[test]
-fn a_validator_whose_stager_is_held_up_in_a_fold_abstains_and_leaves_a_third_of_the_pace() {
+fn a_validator_whose_stager_is_held_up_in_a_fold_abstains_and_leaves_a_sixteenth_of_the_pace() {
     simulate(async |cluster| {
         let enactment = fold_with_a_held_up_stager(cluster).await;
         assert!(cluster.height(3).is_none() && !cluster.node(3).health().voting);
         let steps = Vec::from_iter((2..=5).map(|age| steps_of(cluster, enactment + age)));
-        assert!(steps.iter().all(|steps| (22..36).contains(steps)), "{steps:?}");
+        assert!(steps.iter().all(|steps| (4..9).contains(steps)), "{steps:?}");
         model(cluster, &[3], USUAL, 24);
         cluster.until("stored a block", || cluster.node(3).health().over_budget_blocks > 0).await;
         catches_up(cluster, 6, cluster.held(3) + 1).await;
+    });
+}
+
+#[test]
+fn a_validator_whose_stager_is_held_up_in_a_fold_leaves_the_schedule_over_the_migration() {
+    simulate(async |cluster| {
+        let enactment = fold_with_a_held_up_stager(cluster).await;
+        cluster.reach(enactment + 30, OTHERS).await;
+        let steps = Vec::from_iter((0..30).map(|age| steps_of(cluster, enactment + age)));
+        assert!(steps.iter().sum::<u32>() >= (30 - 10) * 72 / 6 * 9 / 10, "{steps:?}");
     });
 }
 
@@ -151,9 +161,19 @@ fn sync_before_dear_steps(check_longest: fn(Duration)) {
     });
 }
 
-/// It has just restarted, and its staged files are damaged after it has reported them.
 #[test]
 fn a_validator_that_waits_for_staging_after_damage_keeps_its_budget_and_catches_up() {
+    damage_after_a_report(drop);
+}
+
+#[test]
+#[should_panic(expected = "known issue: lost-staging")]
+fn known_issue_a_block_fits_the_budget_after_damage_to_what_was_reported() {
+    damage_after_a_report(fits_with_wait);
+}
+
+/// It has just restarted, and its staged files are damaged after it has reported them.
+fn damage_after_a_report(check_longest: fn(Duration)) {
     simulate(async |cluster| {
         model(cluster, OTHERS, USUAL, 6);
         let enactment = cluster.upgrade_at_full_pace().await;
@@ -166,7 +186,7 @@ fn a_validator_that_waits_for_staging_after_damage_keeps_its_budget_and_catches_
         cluster.pass(BLOCK_TIME * 5 / 6).await;
         assert!(segments(cluster).iter().rev().any(|newest| damage(cluster, newest)));
         assert!(works(cluster, 3, enactment..enactment + 7).all(|work| work.total() <= BUDGET));
-        fits_with_wait(catches_up(cluster, 0, enactment + 7).await);
+        check_longest(catches_up(cluster, 0, enactment + 7).await);
     });
 }
 

@@ -78,7 +78,7 @@ fn make_steps_dear(cluster: &Cluster, percent: u32) {
 /// It runs every block, as it must where the state is too large to fetch.
 #[test]
 fn a_validator_that_was_cut_off_for_forty_blocks_replays_them_in_time_and_within_its_budget() {
-    let genesis = genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT);
+    let genesis = genesis_of(220_000, 40 * STEP_WEIGHT, STEP_WEIGHT);
     simulate_from(genesis, Protocol::newest(), 4, 31, async |cluster| {
         make_steps_dear(cluster, 600);
         let enactment = cluster.upgrade_at_full_pace().await;
@@ -87,7 +87,7 @@ fn a_validator_that_was_cut_off_for_forty_blocks_replays_them_in_time_and_within
         let is_named =
             || cluster.node(0).staging().limiter == Some(Limiter::CatchingUp(cluster.sites[3].identity()));
         let abstains = async {
-            cluster.until("eased", is_named).await;
+            cluster.until("held", is_named).await;
             assert!(cluster.height(3).is_none() && !cluster.node(3).health().voting);
         };
         futures::join!(catches_up(cluster, 40, enactment), abstains);
@@ -235,13 +235,12 @@ fn with_no_fault_every_validator_serves_throughout_a_migration() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: healthy-validator-refuses-clients")]
-fn known_issue_a_validator_at_a_fifth_of_the_speed_serves_throughout_a_migration() {
+fn a_validator_at_a_fifth_of_the_speed_serves_throughout_a_migration() {
     migrate([100; 4], async |cluster, _| {
         let percent = |effort| if matches!(effort, Effort::Commit { .. }) { 100 } else { 500 };
         cluster.node(3).model_costs(move |effort| cost(effort, percent(effort)));
         while cluster.phase(0) == Some(Phase::Migrating) {
-            assert!(cluster.height(3).is_some(), "known issue: healthy-validator-refuses-clients");
+            assert!(cluster.height(3).is_some());
             cluster.pass(BLOCK_TIME / 10).await;
         }
     });
@@ -249,14 +248,13 @@ fn known_issue_a_validator_at_a_fifth_of_the_speed_serves_throughout_a_migration
 
 /// Its disk has room for blocks, but not for the stager's reserve.
 #[test]
-#[should_panic(expected = "known issue: slower-validator-overruns")]
-fn known_issue_a_slow_validator_whose_disk_is_nearly_full_keeps_its_budget() {
+fn a_slow_validator_whose_disk_is_nearly_full_keeps_its_budget() {
     migrate([100, 100, 100, 200], async |cluster, enactment| {
         let (budget, disk) = (cluster.genesis.params.budget(), &cluster.sites[3].folders.state);
         assert!(longest_block(cluster, enactment).await <= budget);
         disk.set_capacity(Some(disk.used_bytes() + (256 << 20)));
         let longest = longest_block(cluster, enactment).await;
-        assert!(longest <= budget, "known issue: slower-validator-overruns: {longest:?}");
+        assert!(longest <= budget, "{longest:?}");
     });
 }
 

@@ -1,0 +1,302 @@
+//! What the validators have staged, and how many steps that allows a block.
+//!
+//! A block takes `min(quorum's report, max(lowest report, schedule))`. Nobody rests while the cursor holds, so holding
+//! it costs little: it jumps afterwards, and F comes when the slowest validator has staged everything.
+
+use super::{Report, Staged};
+use std::collections::BTreeMap;
+use stepwise_types::{Height, PublicKey, faults, quorum};
+
+/// A report stands for so many blocks, and the schedule starts so many after H.
+pub const STANDING_BLOCKS: Height = 10;
+
+/// The schedule is one part in so many of the validators' common rate. A slower machine cannot be told from a liar.
+const SCHEDULE_PARTS: u32 = 6;
+
+/// A block makes up for so many blocks of the schedule at most, since a pause or a ceiling may have held the sweep.
+const MOST_OWED_BLOCKS: i64 = 2;
+
+/// Whatever the reports say, a block takes one part in so many of that rate. With f validators away, a liar is in every
+/// quorum and could otherwise stop the sweep. A machine at half speed converts so little within its budget.
+const TRICKLE_PARTS: u32 = 16;
+
+/// Below this rate, even one step is too much for that.
+const LEAST_TRICKLING_RATE: u32 = 6;
+
+/// A validator must catch up within its absence and ten blocks, beside new blocks. So once one has been away for so many
+/// blocks of a migration, the others take only this percent of their rate.
+const LONG_ABSENCE_BLOCKS: Height = 20;
+const LONG_ABSENCE_PERCENT: u64 = 66;
+
+/// A validator is slow if it stages under this percent of the median's rate.
+const SLOW_PERCENT: u64 = 70;
+
+/// What limits the pace of a sweep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Limiter {
+    /// The operators' ceiling.
+    Ceiling,
+    /// The weight that a block's steps may have.
+    Allowance,
+    /// A validator that stages much less than the others.
+    Slow(PublicKey),
+    /// A validator that has just fallen silent, or is catching up.
+    CatchingUp(PublicKey),
+    /// The speed that the validators have in common.
+    Nobody,
+}
+
+/// The block that this node has prepared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Next {
+    /// Its height.
+    pub height: Height,
+    /// H, if it sweeps.
+    pub enacted_at: Option<Height>,
+    /// Whether a call or a query waits for its first step.
+    pub is_awaited: bool,
+    /// Whether its steps are of a kind that can be staged.
+    pub can_be_staged: bool,
+}
+
+/// The latest word of every validator, this one included.
+pub struct Reports {
+    identity: Option<PublicKey>,
+    next: Next,
+    own: Position,
+    others: BTreeMap<PublicKey, Peer>,
+    /// The steps of the last blocks.
+    taken: BTreeMap<Height, u32>,
+    /// The steps by which the cursor is behind the schedule. It is negative while the cursor is ahead.
+    owed: i64,
+    limiter: Option<Limiter>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// It comes just before the report that it belongs to.
+    staged: Option<Staged>,
+    position: Option<Position>,
+}
+
+/// How far a validator had come before one block.
+#[derive(Clone, Copy)]
+struct Position {
+    height: Height,
+    /// The steps that it had run for that block.
+    ready: u32,
+    staged: Staged,
+}
+
+/// What a report that stands means for the next block.
+#[derive(Clone, Copy)]
+struct Claim {
+    identity: Option<PublicKey>,
+    /// What is left of its steps for the next block.
+    steps: u32,
+    rate: u32,
+    is_present: bool,
+}
+
+impl Reports {
+    /// Has heard nobody yet. A follower has no identity.
+    pub fn new(identity: Option<PublicKey>, validators: impl Iterator<Item = PublicKey>) -> Self {
+        let mut reports = Self {
+            identity,
+            next: Next::default(),
+            own: Position { height: 0, ready: 0, staged: Staged::UNKNOWN },
+            others: BTreeMap::new(),
+            taken: BTreeMap::new(),
+            owed: 0,
+            limiter: None,
+        };
+        reports.set_validators(validators);
+        reports
+    }
+
+    /// Follows a change of validators, and keeps what it knows of those who stay.
+    pub fn set_validators(&mut self, validators: impl Iterator<Item = PublicKey>) {
+        let others = validators.filter(|key| Some(*key) != self.identity);
+        self.others = others.map(|key| (key, self.others.remove(&key).unwrap_or_default())).collect();
+    }
+
+    /// Notes that this node has run `ready` steps for the `next` block, and says whether that is news.
+    pub fn set_own(&mut self, next: Next, ready: u32, staged: Staged) -> bool {
+        let is_news = self.ready_for(next.height) != Some(ready) || self.own.staged.steps != staged.steps;
+        if next.enacted_at != self.next.enacted_at {
+            self.owed = 0;
+        }
+        (self.next, self.own) = (next, Position { height: next.height, ready, staged });
+        is_news
+    }
+
+    /// The steps that this node has reported for the block at `height`, if that is the last that it has prepared.
+    pub fn ready_for(&self, height: Height) -> Option<u32> {
+        (self.own.height == height).then_some(self.own.ready)
+    }
+
+    /// Keeps another validator's report.
+    pub fn hear(&mut self, from: PublicKey, report: &Report) {
+        if let Some(peer) = self.others.get_mut(&from) {
+            let staged = peer.staged.unwrap_or(Staged::UNKNOWN);
+            peer.position = Some(Position { height: report.height, ready: report.ready(), staged });
+        }
+    }
+
+    /// Keeps how far another validator has staged. One that is behind has nothing for the next block.
+    pub fn hear_staged(&mut self, from: PublicKey, staged: Staged) {
+        match self.others.get_mut(&from) {
+            Some(peer) if staged == Staged::BEHIND => {
+                peer.position = Some(Position { height: self.next.height, ready: 0, staged });
+            }
+            Some(peer) => peer.staged = Some(staged),
+            None => {}
+        }
+    }
+
+    /// Notes the steps of a block that this node has run, which come off every earlier report.
+    pub fn ran(&mut self, height: Height, steps: u32) {
+        self.taken.insert(height, steps);
+        self.taken.retain(|at, _| at + 2 * STANDING_BLOCKS >= height);
+    }
+
+    /// Notes a final block, whether its sweep goes on, and the rule that left no room for another step.
+    pub fn committed(&mut self, height: Height, steps: u32, goes_on: bool, bound: Option<Limiter>) {
+        let standing = self.standing();
+        let has_quorum = self.next.height == height && standing.len() >= self.quorum();
+        self.limiter = bound.or_else(|| has_quorum.then(|| self.holder(&standing))).filter(|_| goes_on);
+        let scheduled = self.scheduled(self.common_rate(&standing));
+        self.owed = (self.owed + scheduled - i64::from(steps)).min((MOST_OWED_BLOCKS - 1) * scheduled);
+        self.ran(height, steps);
+    }
+
+    /// The steps of the next block, if this node leads it after so many `failed` proposals of that height.
+    ///
+    /// Liars may report steps that no quorum then votes for. So each failure halves them.
+    pub fn steps(&self, failed: u32) -> u32 {
+        let standing = self.standing();
+        let (rate, lowest) = (self.common_rate(&standing), ranked(&standing, 0, |it| it.steps));
+        let schedule = match self.next.is_awaited {
+            true => rate / SCHEDULE_PARTS,
+            false => (self.owed + self.scheduled(rate)).clamp(0, u32::MAX.into()) as u32,
+        };
+        let spare = standing.len().checked_sub(self.quorum());
+        let of_quorum = spare.map_or(0, |rank| ranked(&standing, rank, |it| it.steps));
+        of_quorum
+            .min(lowest.min(self.most_steps(rate)).max(schedule))
+            .max(trickle(rate))
+            .min(self.own.ready)
+            .unbounded_shr(failed)
+    }
+
+    /// The steps that a block may take even if this node reports none. It stages those before all else.
+    pub fn least_steps(&self) -> u32 {
+        let standing = self.standing();
+        let median = |read: fn(&Claim) -> u32| ranked(&standing, standing.len() / 2, read);
+        (median(|it| it.rate) / SCHEDULE_PARTS * MOST_OWED_BLOCKS as u32).min(median(|it| it.steps)).max(1)
+    }
+
+    /// Whether this rate is well below the validators' median.
+    pub fn is_slow(&self, rate: u32) -> bool {
+        let rates = self.others.values().filter_map(|peer| Some(peer.staged?.rate));
+        let mut rates = Vec::from_iter(rates.filter(|rate| *rate < u32::MAX));
+        rates.sort_unstable();
+        rates
+            .get(rates.len() / 2)
+            .is_some_and(|&median| u64::from(rate) * 100 < u64::from(median) * SLOW_PERCENT)
+    }
+
+    /// What limited the last block of a running sweep, if this node can tell.
+    pub fn limiter(&self) -> Option<Limiter> {
+        self.limiter
+    }
+
+    /// The steps that each validator has staged beyond the cursor, by the reports that stand.
+    pub fn staged(&self) -> Vec<(PublicKey, u32)> {
+        let ahead =
+            |(key, it): (Option<PublicKey>, Position)| Some((key?, self.left_of(it.staged.steps, &it)));
+        self.positions().filter_map(ahead).collect()
+    }
+
+    /// The reports that stand. The first is this node's.
+    fn positions(&self) -> impl Iterator<Item = (Option<PublicKey>, Position)> {
+        let Next { height, enacted_at, is_awaited, can_be_staged } = self.next;
+        let waits_for_absent = can_be_staged && !is_awaited;
+        let stands = move |it: &Position| {
+            let is_of_migration = enacted_at.is_some_and(|at| it.height >= at);
+            let blocks = if is_of_migration && waits_for_absent { STANDING_BLOCKS } else { 1 };
+            (height.saturating_sub(blocks)..=height + 1).contains(&it.height)
+                && (waits_for_absent || it.staged != Staged::BEHIND)
+        };
+        let others = self.others.iter();
+        let others = others.filter_map(move |(key, peer)| Some((Some(*key), peer.position.filter(stands)?)));
+        [(self.identity, self.own)].into_iter().chain(others)
+    }
+
+    fn standing(&self) -> Vec<Claim> {
+        let standing = |(identity, it): (Option<PublicKey>, Position)| Claim {
+            identity,
+            // However far it has staged, it adopts no more in one block than it has shown.
+            steps: match self.next.can_be_staged {
+                true => self.left_of(it.staged.steps.max(it.ready), &it).min(it.ready),
+                false => it.ready,
+            },
+            rate: it.staged.rate,
+            is_present: it.height + 1 >= self.next.height && it.staged != Staged::BEHIND,
+        };
+        self.positions().map(standing).collect()
+    }
+
+    /// What the blocks since a report have left of its `steps`.
+    fn left_of(&self, steps: u32, report: &Position) -> u32 {
+        let since = self.taken.range(report.height.min(self.next.height)..self.next.height);
+        since.fold(steps, |left, (_, taken)| left.saturating_sub(*taken))
+    }
+
+    /// The steps that all but the slowest f stage in a slot. No liar can raise it above this node's own.
+    fn common_rate(&self, standing: &[Claim]) -> u32 {
+        let rank = faults(self.others.len() + 1).min(standing.len() - 1);
+        ranked(standing, rank, |it| it.rate).min(self.own.staged.rate)
+    }
+
+    /// What a block may take, so that those who are away can still catch up in time.
+    fn most_steps(&self, rate: u32) -> u32 {
+        let Next { height, enacted_at, is_awaited, .. } = self.next;
+        let last_heard = self.others.values().map(|peer| peer.position.map_or(0, |it| it.height)).min();
+        let since = last_heard.unwrap_or(height).max(enacted_at.unwrap_or(height));
+        let is_long = !is_awaited && height.saturating_sub(since) >= LONG_ABSENCE_BLOCKS;
+        if is_long { (u64::from(rate) * LONG_ABSENCE_PERCENT).div_ceil(100) as u32 } else { u32::MAX }
+    }
+
+    /// What the schedule adds with the next block.
+    fn scheduled(&self, rate: u32) -> i64 {
+        let has_begun = self.next.enacted_at.is_some_and(|at| self.next.height >= at + STANDING_BLOCKS);
+        if has_begun { (rate / SCHEDULE_PARTS).into() } else { 0 }
+    }
+
+    fn quorum(&self) -> usize {
+        quorum(self.others.len() + 1)
+    }
+
+    /// Among equal machines one always reports the least, while the others pile up steps. So that alone names nobody.
+    fn holder(&self, standing: &[Claim]) -> Limiter {
+        let lowest =
+            standing.iter().min_by_key(|it| (it.steps, it.is_present)).expect("its own report stands");
+        let median = ranked(standing, standing.len() / 2, |it| it.steps);
+        let is_idle = || lowest.steps < median.min(self.common_rate(standing)) / SCHEDULE_PARTS;
+        match lowest.identity.filter(|_| lowest.steps < median) {
+            Some(key) if !lowest.is_present => Limiter::CatchingUp(key),
+            Some(key) if self.is_slow(lowest.rate) || is_idle() => Limiter::Slow(key),
+            _ => Limiter::Nobody,
+        }
+    }
+}
+
+fn trickle(rate: u32) -> u32 {
+    (rate / TRICKLE_PARTS).max((rate >= LEAST_TRICKLING_RATE).into())
+}
+
+/// The value that has `rank` others below it.
+fn ranked(standing: &[Claim], rank: usize, read: impl Fn(&Claim) -> u32) -> u32 {
+    *Vec::from_iter(standing.iter().map(read)).select_nth_unstable(rank).1
+}
