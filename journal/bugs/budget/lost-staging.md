@@ -1,4 +1,6 @@
-# A restart loses staged work, and the next blocks pass the budget (not fixed, but no longer counted)
+# A restart loses staged work, and the next blocks pass the budget
+
+**Narrowed** by [fixed limits](../../decisions/no-forecasts.md): the cursor waits ten blocks for a validator that was paused or cut off. Every wait counts as an overrun again. A restart, a download and damage still lose staged work.
 
 Found by the simulation, whose judge counts these overruns apart.
 

@@ -1,4 +1,6 @@
-# Validators exceed the budget while hundreds of others reconnect (open)
+# Validators exceed the budget while hundreds of others reconnect (fixed)
+
+**Fixed** by [fixed limits](../../decisions/no-forecasts.md): the minimum machine has a factor of two to spare, and the rise was 1.6.
 
 **How it showed.** In [the run of 1,000](../../decisions/thousand-validators-again.md), 13 of 107,999 block times exceeded 2,000 ms. Blocks were full throughout.
 

@@ -1,5 +1,7 @@
 # Constant restarts slow the sweep and payments more than they should
 
+**Fixed** by [fixed limits](../../decisions/no-forecasts.md): validators stage on while the cursor waits for one of them, and it jumps afterwards.
+
 **Two causes are fixed, and one is open.** `scripts/benchmarks/migration.py churn` shows it.
 
 A migration should take at most twice its time with no fault, which was 18 s to v2 and 24 s for the fold. At `fb5e963`, seeds 1 to 3 took 44, 30 and 24 s, and 66, 49 and 62 s. Finality p99 reached 17.9 s.

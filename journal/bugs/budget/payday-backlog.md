@@ -1,4 +1,6 @@
-# A backlog never drains beside a slow validator (open)
+# A backlog never drains beside a slow validator (a limit)
+
+**This is a machine below the minimum,** since [fixed limits](../../decisions/no-forecasts.md). Blocks hold the capacity whatever one validator does. That payday needs 28,000 calls a block, which take the half-speed machine 1.84 s: no order of work fits that in half of 2 s.
 
 **How it showed.** On 60 two-core validators, of which one ran at half speed, traffic was doubled for two minutes with no migration. Blocks held 22,000 to 27,000 of 40,000 calls, and then 13,000 to 20,000 of the usual 20,000.
 Waits grew to 210 s, and 120,000 payments never ran. The median machine used under half of its budget. The slowest used 55 to 115%, and passed it twice.

@@ -1,5 +1,7 @@
 # Full blocks had too little margin on any machine (fixed for fast ones)
 
+**The smaller blocks are gone** with [fixed limits](../../decisions/no-forecasts.md): operators choose their size.
+
 **Found by** a model, testing 0.7.0 from outside. One of four equal validators returned in an overload, and took 2,529 ms of 2,000 for a block that it replayed. [Downloading in turn](slow-replay.md) left 2,054 and 1,972 ms.
 
 **Cause.** A full block was planned for 75% of the budget. But in one run with no fault, 70,000 calls took the same validator between 870 and 1,790 ms. So any member's flood took every validator to the brink.

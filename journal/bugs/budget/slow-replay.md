@@ -1,4 +1,6 @@
-# A slow validator passes its budget in full blocks that it missed (open)
+# A slow validator passes its budget in full blocks that it missed (fixed)
+
+**Fixed** by [fixed limits](../../decisions/no-forecasts.md): a full block is the same whoever is away, and takes the minimum machine half the budget.
 
 **Cause.** Blocks are sized for those who are present. If the slowest validator is away in an overload, blocks hold as many calls as the others can take. At half their speed it would replay one in about 150% of its budget, by arithmetic.
 

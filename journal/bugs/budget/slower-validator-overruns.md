@@ -1,4 +1,6 @@
-# A much slower validator overruns, and refuses clients in a migration (open)
+# A much slower validator overruns, and refuses clients in a migration (a limit)
+
+**Fixed down to the minimum machine** by [fixed limits](../../decisions/no-forecasts.md), and down to a sixth of the others' rate of staging. Below that a validator reports what a liar would, so following it would let one liar stop the sweep.
 
 **Found by** a model, testing 0.7.0 from outside. At 30% of the others' speed, a validator took up to 2,835 ms of 2,000 in full blocks. At a fifth, it refused reads for most of a fold.
 
