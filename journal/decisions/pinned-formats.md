@@ -93,7 +93,7 @@ No test pins the channels' quotas, which are in `consensus/src/network/mod.rs`.
 | `owners/v1-CHAIN-DECISION`, since 0.8.0: the accounts that an upgrade moved, in Borsh with its SHA-256 | `v1-` in its name | `server/src/routes/feed/owner_tests.rs`, released |
 | `history/archived`, since 0.8.0: where a node archives and which blocks it has seen there, in Borsh with its SHA-256 | Not marked | `chain/tests/chain/history_archive.rs` |
 | `state/manifest.kept`, `history/reserved` and `history/awaited`, only in 0.8.0, and ignored since: the state before a migration that a node keeps for a follower, or waits for | That of the manifest, and otherwise not marked | None |
-| `shares`, since 0.8.0: a SHA-256, and the members' usual volumes in Borsh. A damaged one is ignored | Not marked | `pool/src/tests/outage.rs` |
+| `shares`, in 0.8.0 only. It was a cache, and later releases ignore it | Not marked | None |
 | `trusted-time` and `claimed-height`, since 0.8.0: a number in 8 little-endian bytes. `shown-seal`: recoveries and a sealed header | Not marked | `sim/tests/nodes/clocks.rs`, and the outside test `test_witness.py` |
 | Since 0.8.0: the empty files in `wards/`, `number` in `witness.json`, and `run:` with the writer's name at the start of a mark's token | Not marked | `witness/src/tests.rs` |
 | `withdrawn.seen`, since 0.8.0, of which only the name counts | Not marked | The outside test `test_access.py` |

@@ -119,7 +119,7 @@ fn register_node(registry: &mut Registry, node: &NodeStatus) {
 
 fn register_pool(registry: &mut Registry, NodeStatus { pool, .. }: &NodeStatus) {
     let gauges = [
-        ("pool_accepted", "Clients' transactions that will run soon", pool.total.accepted),
+        ("pool_accepted", "Clients' transactions that have a reserved place", pool.total.accepted),
         ("pool_queued", "Those that wait for their member's turn", pool.total.queued),
         ("pool_bytes", "The memory that both take", pool.total.bytes),
         ("pool_limit_bytes", "The memory past which queued ones are dropped", pool.total.limit_bytes),

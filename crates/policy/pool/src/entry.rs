@@ -1,11 +1,9 @@
-//! One waiting transaction, and what it is charged.
+//! One waiting transaction.
 
-use crate::{BlockSize, sleep::Wait};
+use crate::{members::Seat, sleep::Wait};
 use std::sync::Arc;
-use stepwise_engine::Checked;
+use stepwise_engine::{Checked, weight};
 use stepwise_types::{Height, PublicKey, Signature, Transaction, limits::PROMISED_EXPIRY};
-
-pub use stepwise_engine::size::{COMMON_COST, cost};
 
 /// The memory that an entry takes beside its encoded bytes, in all indexes of the pool and of the node.
 pub const OVERHEAD_BYTES: u64 = 512;
@@ -21,33 +19,34 @@ pub fn memory(transaction: &Transaction) -> u64 {
 /// When a transaction reached its first node: the finalized height, and hundredths of a second since that block.
 pub type Arrival = (Height, u64);
 
-/// What a node tells a leader about a transaction: when it came, whether it is only queued, and whether it is hastened.
+/// What a node tells a leader about a transaction: when it came, whether it is only queued, and whether the node
+/// claims its reserved place for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label(pub u64);
 
 impl Label {
     const QUEUED: u64 = 1 << 62;
-    /// Below this bit are the height, and then a time of under `MOMENTS`, whose highest bit is `HASTENED`.
+    /// Below this bit are the height, and then a time of under `MOMENTS`, whose highest bit is `CLAIMED`.
     const TIMED: u64 = 1 << 61;
     const MOMENTS: u64 = 1 << 22;
-    const HASTENED: u64 = Self::MOMENTS / 2;
+    const CLAIMED: u64 = Self::MOMENTS / 2;
 
     pub(crate) fn new((height, moment): Arrival, is_accepted: bool) -> Self {
-        let arrival = height * Self::MOMENTS + moment.min(Self::HASTENED - 1);
+        let arrival = height * Self::MOMENTS + moment.min(Self::CLAIMED - 1);
         Self(arrival | Self::TIMED | if is_accepted { 0 } else { Self::QUEUED })
     }
 
-    pub(crate) fn is_accepted(self) -> bool {
-        self.0 < Self::QUEUED
+    pub(crate) fn claimed(self) -> Self {
+        Self(self.0 | Self::CLAIMED)
     }
 
-    pub(crate) fn is_hastened(self) -> bool {
-        self.is_accepted() && self.0 & Self::HASTENED != 0
+    pub(crate) fn is_claimed(self) -> bool {
+        self.0 < Self::QUEUED && self.0 & Self::CLAIMED != 0
     }
 
-    fn arrival(self) -> Arrival {
+    pub(crate) fn arrival(self) -> Arrival {
         let number = self.0 % Self::TIMED;
-        (number / Self::MOMENTS, number % Self::HASTENED)
+        (number / Self::MOMENTS, number % Self::CLAIMED)
     }
 }
 
@@ -55,76 +54,74 @@ pub struct Entry {
     pub checked: Arc<Checked>,
     /// The signatures that clients have sent under other keys of its member.
     pub spares: Vec<(PublicKey, Signature)>,
+    /// The peers that want it to run in their reserved places.
+    pub claimants: Vec<PublicKey>,
     /// Counts arrivals at this node.
     pub number: u64,
-    pub cost: u64,
-    /// The cost, or more if a trial found the member's calls heavy. It only limits what is accepted.
-    pub load: u64,
+    pub member: Seat,
+    /// The weight that its bytes show. Its member's price turns that into a charge.
+    pub face: u64,
+    pub bytes: u64,
     pub arrival: Arrival,
-    /// The last height at which it is kept.
-    pub lapses: Height,
-    /// The finalized height since which it has waited for nothing but its turn.
+    pub expires: Height,
+    /// The finalized height since which it has waited here for nothing but its turn, or at which a peer last sent it.
     pub ready_at: Height,
-    /// Whether blocks treat it as accepted. That includes some whose clients were only told that they are queued.
+    /// Whether its client got a 202 from this node.
     pub is_accepted: bool,
-    /// Whether a client was told so.
-    pub is_promised: bool,
-    /// Whether it came in a backlog, so that a promise for it counts against the node's reserve.
-    pub uses_reserve: bool,
-    /// Whether it came within its member's allowance.
-    pub is_modest: bool,
-    /// Whether its node has [hastened](Self::hasten) it.
-    pub is_hastened: bool,
+    /// The node's part of a block when the call came, which its reservation counts on.
+    pub part: u64,
+    /// Whether this node wants it to run in its reserved place.
+    pub is_claimed: bool,
     pub wait: Option<Wait>,
 }
 
 impl Entry {
-    pub fn new(checked: Arc<Checked>, number: u64, label: Label) -> Self {
-        let (cost, lapses, arrival) = (cost(&checked), checked.expires, label.arrival());
-        let (is_accepted, is_promised) = (label.is_accepted(), false);
+    pub fn new(checked: Arc<Checked>, number: u64, member: Seat, arrival: Arrival, ready_at: Height) -> Self {
         Self {
-            checked,
             spares: Vec::new(),
+            claimants: Vec::new(),
             number,
-            cost,
-            load: cost,
+            member,
+            face: weight::least_of(&checked),
+            bytes: memory(&checked),
             arrival,
-            lapses,
-            ready_at: arrival.0,
-            is_accepted,
-            is_promised,
-            uses_reserve: false,
-            is_modest: false,
-            is_hastened: label.is_hastened(),
+            expires: checked.expires,
+            ready_at,
+            is_accepted: false,
+            part: 0,
+            is_claimed: false,
             wait: None,
+            checked,
         }
     }
 
     pub fn label(&self) -> Label {
-        Label(
-            Label::new(self.arrival, self.is_accepted).0 | if self.is_hastened { Label::HASTENED } else { 0 },
-        )
+        let label = Label::new(self.arrival, self.is_accepted);
+        if self.is_claimed { label.claimed() } else { label }
     }
 
-    /// The lower this is, the older the call. An expiry shows the age of one that was resent, but one that is further
+    /// Takes in what a peer says of it.
+    pub fn hear(&mut self, peer: &PublicKey, label: Label) {
+        self.arrival = self.arrival.min(label.arrival());
+        if label.is_claimed() && !self.claimants.contains(peer) {
+            self.claimants.push(*peer);
+        }
+    }
+
+    /// The last block that it should wait for. An expiry shows the age of one that was resent, but one that is further
     /// than usual must not put a call behind those that came after it.
-    pub fn due(&self) -> Height {
-        self.checked.expires.min(self.arrival.0 + PROMISED_EXPIRY)
+    pub fn deadline(&self) -> Height {
+        self.expires.min(self.arrival.0 + PROMISED_EXPIRY)
     }
 
-    /// Whether the blocks up to `height` have left it waiting for its turn for too long. A node may be a block behind.
-    pub fn is_late(&self, height: Height, size: &BlockSize) -> bool {
-        self.wait.is_none() && self.ready_at + size.soon_blocks() < height
+    /// The lower this is, the older the call.
+    pub fn age(&self) -> (Height, Arrival, u64) {
+        (self.deadline(), self.arrival, self.number)
     }
 
-    /// Whether half of the blocks between its arrival and when it is due have passed by `height`.
-    pub fn is_overdue(&self, height: Height) -> bool {
-        self.arrival.0.midpoint(self.due()) <= height
-    }
-
-    /// Backdates its arrival by half of the usual life, which makes it overdue, and puts it before other overdue calls.
-    pub fn hasten(&mut self) {
-        (self.is_hastened, self.arrival.0) = (true, self.arrival.0.saturating_sub(PROMISED_EXPIRY / 2));
+    /// The blocks up to `height` that have left it waiting for its turn.
+    pub fn waited(&self, height: Height) -> Height {
+        if self.wait.is_none() { height.saturating_sub(self.ready_at) } else { 0 }
     }
 
     /// Whether leaders are to see it.

@@ -1,25 +1,25 @@
 //! A node keeps every valid call while memory lasts. Then it drops the latest of the member furthest over its share.
 
-use crate::{
-    entry::{COMMON_COST, OVERHEAD_BYTES, memory},
-    queue::{Member, Queue},
-};
+use crate::{entry::OVERHEAD_BYTES, members::Member, queue::Queue, shares::part};
 use std::{collections::BinaryHeap, sync::Arc};
 use stepwise_engine::Checked;
-use stepwise_types::{PublicKey, limits::EXPIRY_WINDOW};
+use stepwise_types::{PublicKey, capacity::STANDARD_TRANSFER, limits::EXPIRY_WINDOW};
 
 /// The memory for clients' transactions. It holds about 730,000 transfers.
 pub const MAX_BYTES: u64 = 512 << 20;
 
+/// About the memory of one transfer.
+const TRANSFER_BYTES: u64 = 256 + OVERHEAD_BYTES;
+
 impl Queue {
-    /// The memory for clients' transactions. It holds no more common calls than could run before the furthest expiry.
+    /// The memory for clients' transactions. It holds no more transfers than could run before the furthest expiry.
     pub(crate) fn room(&self) -> u64 {
-        MAX_BYTES.min(self.size.most_calls().saturating_mul(EXPIRY_WINDOW * (COMMON_COST + OVERHEAD_BYTES)))
+        MAX_BYTES.min((self.size.weight / STANDARD_TRANSFER).saturating_mul(EXPIRY_WINDOW * TRANSFER_BYTES))
     }
 
     /// Whether a new transaction of this member would be kept. It is cheap, so it comes before the signature.
     pub fn has_room(&self, member: &PublicKey) -> bool {
-        let is_below = |ceiling| self.excess(member) < ceiling;
+        let is_below = |ceiling| self.excess(self.members.get(member)) < ceiling;
         self.sums.accepted_bytes < self.room()
             && (self.sums.bytes < self.room() || self.ceiling.is_none_or(is_below))
     }
@@ -35,26 +35,26 @@ impl Queue {
         if self.sums.bytes < self.room() {
             return dropped;
         }
-        let mut members = BinaryHeap::from_iter(self.members.keys().map(|key| (self.excess(key), *key)));
-        while let Some((excess, key)) = members.pop() {
-            let Some(last) = self.members.get(&key).and_then(|member| member.queued.last()) else { continue };
-            let last = self.entries[last].checked.clone();
-            // A member that was cut back is not let in again for the few calls that it would soon lose.
-            self.ceiling = Some(excess - excess / 8);
-            if self.sums.bytes - memory(&last) < self.room() {
-                break;
+        let members = self.members.all.iter().enumerate().filter(|(_, it)| !it.queued.is_empty());
+        let mut members = BinaryHeap::from_iter(members.map(|(seat, it)| (self.excess(it), seat)));
+        while let Some((excess, seat)) = members.pop() {
+            let Some(last) = self.members[seat].queued.last() else { continue };
+            if let Some(last) = self.entries.get(last).filter(|it| !it.is_accepted) {
+                // A member that was cut back is not let in again for the few calls that it would soon lose.
+                self.ceiling = Some(excess - excess / 8);
+                if self.sums.bytes - last.bytes < self.room() {
+                    break;
+                }
+                dropped.extend(self.take(&last.checked.id()).map(|it| it.checked));
             }
-            self.take(&last.id());
-            dropped.push(last);
-            members.push((self.excess(&key), key));
+            self.members[seat].queued.pop();
+            members.push((self.excess(&self.members[seat]), seat));
         }
         dropped
     }
 
-    /// A member's bytes for each common call of its share.
-    fn excess(&self, member: &PublicKey) -> u64 {
-        self.members
-            .get(member)
-            .map_or(0, |it| it.bytes * COMMON_COST / self.shares.of(member).max(COMMON_COST))
+    /// A member's bytes for each transfer of its share.
+    fn excess(&self, member: &Member) -> u64 {
+        part(member.bytes, STANDARD_TRANSFER, self.share(member).max(STANDARD_TRANSFER))
     }
 }

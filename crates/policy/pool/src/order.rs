@@ -1,41 +1,64 @@
-//! Blocks serve members in rounds, and within a round the oldest calls go first.
+//! The order in which a leader offers calls to its block.
 //!
-//! | Round | Runs |
-//! |---|---|
-//! | 0 | The share of each member that has no late call |
-//! | 1 | The share of each other member, and one call at least |
-//! | 2 to 5 | A quarter of each share, and one call at least, so that busy members can catch up |
-//! | Each further one | One more common call of every member |
-//!
-//! After round 0 the rounds alternate with the accepted calls, which the nodes give in turn. So a member's flood
-//! delays only that member, a backlog that all have in proportion runs oldest first, and what a node has accepted runs
-//! whatever other nodes claim.
-//!
-//! Round 0 alone can fill every block. So calls that have waited for half of their life get places beside it.
+//! | First | Up to | So that |
+//! |---|---|---|
+//! | The calls that nodes claim their parts for | Each node's part | An accepted call runs |
+//! | The shortest queues for their shares | An eighth of the block | No number of floods delays a quiet member |
+//! | The oldest calls | Each member's share | A backlog falls evenly, and a flood delays only its member |
+//! | The rest, with the members in turn | | No room is wasted |
 
-use crate::{
-    accept::MARGIN,
-    entry::{COMMON_COST, Entry},
-    queue::Queue,
-};
-use foldhash::fast::RandomState;
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap, HashMap, HashSet},
-    iter,
-    sync::Arc,
-};
+use crate::{entry::Entry, queue::Queue, reserve::CARRIED_DIVISOR, shares::part};
+use std::{collections::BTreeMap, mem, sync::Arc};
 use stepwise_engine::Checked;
-use stepwise_types::{Hash, PublicKey};
+use stepwise_types::capacity::STANDARD_TRANSFER;
 
-/// A second share is dealt over so many rounds, so that a small member's few extra calls do not wait for all of it.
-const CATCH_UP_ROUNDS: u64 = 4;
+/// The shortest queues get one place in so many. Their new calls pass a backlog, which makes that so much longer.
+const QUIET_DIVISOR: u64 = 8;
 
-/// Urgent calls get so many places for each one of round 0.
-const URGENT_PLACES: u64 = 3;
+/// A call that starts within its member's share counts as within it, unless it is heavier by more than this.
+const LEEWAY: u64 = 16 * STANDARD_TRANSFER;
 
 /// Whether a transaction could be in the coming block.
 pub type CanRun<'a> = &'a dyn Fn(&Checked) -> bool;
+
+/// A call that could run, with its charge.
+pub type Charged<'a> = (&'a Entry, u64);
+
+/// Moves calls to an order, each once.
+struct Picker<'a> {
+    /// Oldest first.
+    left: Vec<Option<Charged<'a>>>,
+    order: Vec<&'a Entry>,
+    /// The charges of each member's calls in the order.
+    spent: Vec<u64>,
+}
+
+impl Picker<'_> {
+    /// Gives the charge, or zero if the call is in the order already.
+    fn pick(&mut self, index: usize) -> u64 {
+        let Some((entry, charge)) = self.left[index].take() else { return 0 };
+        self.spent[entry.member] += charge;
+        self.order.push(entry);
+        charge
+    }
+
+    /// Picks by rank, and then by age, until the charges reach `room`. Gives those.
+    fn pick_ranked<R: Ord>(&mut self, mut ranked: Vec<(R, usize)>, room: u64) -> u64 {
+        ranked.sort_unstable();
+        let mut sum = 0;
+        for (_, index) in ranked {
+            if sum >= room {
+                break;
+            }
+            sum += self.pick(index);
+        }
+        sum
+    }
+
+    fn left(&self) -> impl Iterator<Item = (usize, Charged<'_>)> {
+        self.left.iter().enumerate().filter_map(|(index, call)| Some((index, (*call)?)))
+    }
+}
 
 impl Queue {
     /// The arrival number of the latest transaction. The first has number 1.
@@ -43,143 +66,107 @@ impl Queue {
         self.latest
     }
 
-    /// The first `most` of what has arrived `after` that number, is awake and `can_run`, from clients and from peers.
-    pub fn in_block_order(&self, after: u64, most: usize, can_run: CanRun<'_>) -> Vec<&Arc<Checked>> {
-        let is_wanted = |entry: &&Entry| entry.is_awake() && can_run(&entry.checked);
-        let own = match after == 0 && self.entries.len() > most {
-            true => {
-                let accepted = self.entries.values().filter(|it| it.is_accepted).filter(is_wanted);
-                by_arrival(self.in_rounds(true, can_run).take(most).chain(accepted.take(most)))
-            }
-            false => self.entries.range(after + 1..).map(|(_, entry)| entry).filter(is_wanted).collect(),
-        };
-        let copies = self.copies.after(after).filter(|(_, entry)| is_wanted(entry));
-        let all = own.into_iter().map(|entry| (None, entry)).chain(copies.map(|(peer, it)| (Some(peer), it)));
-
-        let mut nodes = BTreeMap::new();
-        let mut in_turn =
-            Vec::from_iter(all.map(|(node, it)| (add(nodes.entry(node).or_default(), it.cost), node, it)));
-        in_turn.sort_by_key(|(before, _, entry)| (*before, entry.number));
-        let mut by_age =
-            Vec::from_iter(in_turn.iter().map(|&(_, node, it)| ((it.due(), it.arrival), node, it)));
-        by_age.sort_by_key(|(age, ..)| *age);
-        let urgent = self.urgent(by_age.iter().map(|&(_, node, entry)| (node, entry)));
-
-        let mut members = HashMap::with_hasher(RandomState::default());
-        let mut rounds = Vec::from_iter(by_age.into_iter().map(|(.., entry)| {
-            let signer = &entry.checked.signer;
-            let turn = members.entry(*signer).or_insert_with(|| Turn::new(self.shares.of(signer)));
-            (turn.round(entry, self), entry)
-        }));
-        rounds.sort_by_key(|(round, _)| *round);
-
-        let mut accepted = in_turn.iter().map(|(.., entry)| *entry).filter(|entry| entry.is_accepted);
-        let mut block = Block { most, ..Block::default() };
-        block.ids.reserve(most.min(rounds.len()));
-        let mut first_round = rounds.iter().take_while(|(round, _)| *round == 0).map(|(_, entry)| *entry);
-        block.share([(1, &mut first_round), (URGENT_PLACES, &mut urgent.into_iter())]);
-        block.share([(1, &mut rounds.iter().map(|(_, it)| *it)), (1, &mut accepted)]);
-        block.calls
-    }
-
-    /// The overdue calls that get places beside round 0, hastened and then accepted ones first: each member's share, and
-    /// what each node needs to keep its promises. So a flood, or a node that lies about its calls, gains no more than that.
-    fn urgent<'a>(&self, calls: impl Iterator<Item = (Option<&'a PublicKey>, &'a Entry)>) -> Vec<&'a Entry> {
-        // This is the rate at which half of a life runs all that a node accepts beyond members' shares.
-        let (owed, mut nodes, mut members) = (self.even_part() / MARGIN, BTreeMap::new(), BTreeMap::new());
-        let mut has_place = |node, entry: &Entry| {
-            let signer = entry.checked.signer;
-            let (taken, share) = members.entry(signer).or_insert_with(|| (0, self.shares.of(&signer)));
-            let is_owed = entry.is_accepted && add(nodes.entry(node).or_default(), entry.cost) < owed;
-            add(taken, entry.cost) < *share || is_owed
-        };
-        let mut overdue = Vec::from_iter(calls.filter(|(_, entry)| entry.is_overdue(self.height)));
-        overdue.sort_by_key(|(_, entry)| (!entry.is_hastened, !entry.is_accepted));
-        overdue.into_iter().filter(|&(node, entry)| has_place(node, entry)).map(|(_, entry)| entry).collect()
-    }
-
-    /// Clients' calls that are awake and `can_run`: in rounds `by_share`, or else all in one round, and so oldest first.
-    /// The work grows with the members and with what is taken, not with the queue.
-    pub(crate) fn in_rounds<'a>(
-        &'a self,
-        by_share: bool,
+    /// What has arrived `after` that number, is awake and `can_run`, from clients and from peers. Each comes with the
+    /// least that it is likely to weigh, and the list may end once those add up to `most`.
+    pub fn in_block_order(
+        &self,
+        after: u64,
+        most: u64,
         can_run: CanRun<'_>,
-    ) -> impl Iterator<Item = &'a Entry> {
-        let mut lines = Vec::from_iter(self.members.iter().map(move |(key, member)| {
-            let mut turn = Turn::new(self.shares.of(key));
-            let line = member.line.iter().map(|(_, number)| &self.entries[number]);
-            line.filter(move |entry| can_run(&entry.checked))
-                .map(move |it| (if by_share { turn.round(it, self) } else { 0 }, it.due(), it.number))
-        }));
-        let firsts =
-            lines.iter_mut().enumerate().filter_map(|(index, line)| Some(Reverse((line.next()?, index))));
-        let mut heads = BinaryHeap::from_iter(firsts);
-        iter::from_fn(move || {
-            let Reverse(((.., number), index)) = heads.pop()?;
-            heads.extend(lines[index].next().map(|place| Reverse((place, index))));
-            Some(&self.entries[&number])
-        })
-    }
-}
-
-/// Deals one member's calls into rounds.
-struct Turn {
-    share: u64,
-    cost: u64,
-    is_behind: bool,
-}
-
-impl Turn {
-    fn new(share: u64) -> Self {
-        Self { share, cost: 0, is_behind: false }
+    ) -> impl Iterator<Item = (&Arc<Checked>, u64)> + use<'_> {
+        let own = self.entries.range(after + 1..).map(|(_, entry)| entry);
+        let calls = self.by_age(own.chain(self.copies.after(after)), can_run);
+        let is_calm = calls.iter().map(|(_, charge)| charge).sum::<u64>() <= self.size.weight / 2
+            && calls.iter().all(|(entry, _)| !entry.is_claimed && entry.claimants.is_empty());
+        let order = match is_calm {
+            true => calls.into_iter().map(|(entry, _)| entry).collect(),
+            false => self.contend(calls, most),
+        };
+        order.into_iter().map(|entry| (&entry.checked, self.least_weight(entry)))
     }
 
-    /// The round of its next oldest call.
-    fn round(&mut self, entry: &Entry, queue: &Queue) -> u64 {
-        self.cost += entry.cost;
-        self.is_behind |= entry.is_late(queue.height, &queue.size);
-        if self.cost <= self.share && !self.is_behind {
-            return 0;
+    fn least_weight(&self, entry: &Entry) -> u64 {
+        self.members[entry.member].charge(entry.face).min(entry.face)
+    }
+
+    /// Those that are awake and `can_run`, oldest first.
+    pub(crate) fn by_age<'a>(
+        &self,
+        entries: impl Iterator<Item = &'a Entry>,
+        can_run: CanRun<'_>,
+    ) -> Vec<Charged<'a>> {
+        let entries = entries.filter(|it| it.is_awake() && can_run(&it.checked));
+        let mut calls = Vec::from_iter(entries.map(|it| (it, self.members[it.member].charge(it.face))));
+        // Each node's calls are nearly in this order already, which a stable sort makes use of.
+        calls.sort_by_key(|(entry, _)| entry.age());
+        calls
+    }
+
+    /// The order of calls that may not all fit.
+    fn contend<'a>(&self, calls: Vec<Charged<'a>>, most: u64) -> Vec<&'a Entry> {
+        let left = calls.into_iter().map(Some).collect();
+        let mut picker = Picker { left, order: Vec::new(), spent: self.members.tally() };
+        let claimed = self.pick_claimed(&mut picker);
+        let mut sum: u64 = picker.order.iter().map(|it| self.least_weight(it)).sum();
+        let (mut quiet, mut beyond) = (self.quiet(&picker).into_iter(), Vec::new());
+        let (mut passed, mut quiet_sum, mut aged_sum) = (self.members.tally(), 0, claimed);
+        for index in 0..picker.left.len() {
+            // The two lines are mixed, so they keep their proportion in a block that ends early.
+            while quiet_sum * (QUIET_DIVISOR - 1) <= aged_sum
+                && let Some((_, next)) = quiet.next()
+            {
+                sum += picker.left[next].map_or(0, |(entry, _)| self.least_weight(entry));
+                quiet_sum += picker.pick(next);
+            }
+            let Some((entry, charge)) = picker.left[index] else { continue };
+            let before = picker.spent[entry.member] + passed[entry.member];
+            let share = self.share(&self.members[entry.member]);
+            if sum >= most {
+                return picker.order;
+            } else if before < share && before + charge <= share + LEEWAY {
+                aged_sum += picker.pick(index);
+                sum += self.least_weight(entry);
+            } else {
+                passed[entry.member] += charge;
+                beyond.push((before + charge - share, index));
+            }
         }
-        let excess = self.cost.saturating_sub(self.share.max(COMMON_COST));
-        let part = (self.share / CATCH_UP_ROUNDS).max(COMMON_COST);
-        let catching_up = excess.min(CATCH_UP_ROUNDS * part);
-        1 + catching_up.div_ceil(part) + (excess - catching_up).div_ceil(COMMON_COST)
+        picker.pick_ranked(beyond, u64::MAX);
+        picker.order
     }
-}
 
-#[derive(Default)]
-struct Block<'a> {
-    most: usize,
-    calls: Vec<&'a Arc<Checked>>,
-    /// Never iterated.
-    ids: HashSet<Hash, RandomState>,
-}
-
-impl<'a> Block<'a> {
-    /// Takes from two lines until both have ended, and each call once. Their costs are in the ratio of their places.
-    fn share(&mut self, [first, second]: [(u64, &mut dyn Iterator<Item = &'a Entry>); 2]) {
-        let mut lines = [(Some(0), second.0, first.1), (Some(0), first.0, second.1)];
-        while self.calls.len() < self.most
-            && let Some((taken, price, line)) =
-                lines.iter_mut().filter(|it| it.0.is_some()).min_by_key(|it| it.0)
-        {
-            let next = line.find(|entry| self.ids.insert(entry.checked.id()));
-            *taken = taken.zip(next).map(|(taken, entry)| taken + *price * entry.cost);
-            self.calls.extend(next.map(|entry| &entry.checked));
+    /// A node that lies about its calls gains its equal part, and the part for what nodes carry.
+    fn pick_claimed(&self, picker: &mut Picker<'_>) -> u64 {
+        let (mut nodes, mut within, mut beyond) = (BTreeMap::new(), Vec::new(), Vec::new());
+        for (index, (entry, charge)) in picker.left() {
+            for node in entry.is_claimed.then_some(None).into_iter().chain(entry.claimants.iter().map(Some)) {
+                match add(nodes.entry(node).or_default(), charge) {
+                    before if before < self.size.equal_part() => within.push((before, index)),
+                    before => beyond.push((before, index)),
+                }
+            }
         }
+        let (reserved, carried) = (self.size.reserved(), self.size.weight / CARRIED_DIVISOR);
+        let taken = picker.pick_ranked(within, reserved);
+        taken + picker.pick_ranked(beyond, carried.min(reserved.saturating_sub(taken)))
     }
-}
 
-/// Each entry once, in the order of arrival.
-pub fn by_arrival<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<&'a Entry> {
-    let mut entries = Vec::from_iter(entries);
-    entries.sort_by_cached_key(|entry| entry.number);
-    entries.dedup_by_key(|entry| entry.number);
-    entries
+    /// The calls of the members whose queues are about within their shares, the shortest first.
+    fn quiet(&self, picker: &Picker<'_>) -> Vec<(u64, usize)> {
+        let mut queues = picker.spent.clone();
+        picker.left().for_each(|(_, (entry, charge))| queues[entry.member] += charge);
+        let rank = |(queue, member): (&u64, _)| {
+            (*queue <= self.share(member) + LEEWAY).then(|| part(*queue, 1 << 16, self.share(member)))
+        };
+        let ranks = Vec::from_iter(queues.iter().zip(&self.members.all).map(rank));
+        let quiet = picker.left().filter_map(|(index, (entry, _))| Some((ranks[entry.member]?, index)));
+        let mut quiet = Vec::from_iter(quiet);
+        quiet.sort_unstable();
+        quiet
+    }
 }
 
 /// Adds to a sum, and gives what it was before.
 pub fn add(sum: &mut u64, part: u64) -> u64 {
-    std::mem::replace(sum, *sum + part)
+    mem::replace(sum, sum.saturating_add(part))
 }

@@ -1,74 +1,49 @@
 //! A node sends each leader the front of its queue, and a follower does the same for its upstream node.
 //!
-//! The front is a window of the first calls by rounds, and a window of the oldest. A node needs both, since it sees
-//! only its own part of each member's queue. The nodes' rates add up to about a block, so a leader gets a few blocks
-//! however many nodes there are. Accepted calls go too: all until they are late, and then a window of those due first.
+//! The front is what the node claims, a window of the oldest calls, and a window of those that are least beyond their
+//! members' shares. A node needs both, since it sees only its own part of each member's queue. The windows follow what
+//! blocks take from each node, so a leader gets a few blocks however many nodes there are.
 //!
-//! Each member's allowance is sent first, so that another's flood fills neither the link nor the leader's room before it.
+//! A member with no late call also has its whole share sent, and before the windows. So another's flood fills neither the
+//! link nor the leader's room before it.
 
 use crate::{
-    entry::{Entry, Label},
-    order::{CanRun, add, by_arrival},
+    entry::Label,
+    order::{CanRun, Charged, add},
     queue::Queue,
+    shares::part,
 };
 use foldhash::fast::RandomState;
 use std::{
-    collections::{BTreeSet, HashMap, HashSet},
+    collections::{HashSet, VecDeque},
     sync::Arc,
 };
 use stepwise_engine::Checked;
-use stepwise_types::{Hash, PublicKey};
+use stepwise_types::Hash;
 
 /// A batch holds this many transactions at most, and is closed at this size.
 pub const BATCH_COUNT: usize = 4096;
 const BATCH_BYTES: usize = 512 << 10;
 
-/// A window is so many times the node's rate, so that the rate can grow.
-const WINDOW_BLOCKS: u64 = 2;
-
-/// Orders what is sent: whether a call is past its member's allowance, and its arrival number.
-type Place = (bool, u64);
+/// A window is so many times what blocks take from the node, so that this can grow: after a full block, and otherwise.
+const FULL_WINDOW: u64 = 2;
+const CALM_WINDOW: u64 = 6;
 
 /// One recipient's progress, by arrival numbers.
 #[derive(Default)]
 pub struct Outbox {
-    /// The block after which the front was chosen.
-    head: Option<Hash>,
-    /// Some of these may have left the queue since.
-    unsent: BTreeSet<Place>,
-    /// What members have spent of their allowances. Never iterated.
-    charged: HashMap<PublicKey, u64, RandomState>,
+    /// The block after which the front was chosen, unless it has to be chosen again.
+    pub head: Option<Hash>,
+    /// The last number that was looked at.
+    seen: u64,
+    /// What goes first, and the rest. Some of these may have left the queue since.
+    unsent: [VecDeque<u64>; 2],
+    /// The charges of each member's calls that were looked at.
+    charged: Vec<u64>,
     /// Never iterated.
     pub sent: HashSet<u64, RandomState>,
-    /// What the window has left for queued calls that come later.
+    /// What the window has left for calls that come later.
     spare: u64,
-}
-
-impl Outbox {
-    /// Takes in an entry that is new or has changed.
-    pub fn note(&mut self, entry: &Entry, queue: &Queue) {
-        if !entry.is_awake() || self.sent.contains(&entry.number) {
-            return;
-        }
-        let (is_excess, signer) = (self.charge(entry, queue), entry.checked.signer);
-        // Past the window, a call must not overtake one of its member's that was left out.
-        let is_modest = || !is_excess && self.charged[&signer] >= queue.members[&signer].load;
-        if entry.is_accepted || self.spare > 0 || is_modest() {
-            self.spare = self.spare.saturating_sub(entry.cost);
-            self.unsent.insert((is_excess, entry.number));
-        } else {
-            self.charged.insert(signer, u64::MAX);
-        }
-    }
-
-    /// Charges an entry to its member, and says whether the allowance was spent before it.
-    fn charge(&mut self, Entry { checked, cost, load, .. }: &Entry, queue: &Queue) -> bool {
-        let charged = self.charged.entry(checked.signer).or_default();
-        // What was spent on calls that no longer wait is free again.
-        let before = if queue.members[&checked.signer].load == *load { 0 } else { *charged };
-        *charged = before.saturating_add(*cost);
-        before >= queue.allowance(&checked.signer)
-    }
 }
 
 /// Whom a batch is for.
@@ -85,7 +60,7 @@ pub struct Recipient<'a> {
 /// Transactions to send together, each member's in the order of their arrival.
 #[derive(Default)]
 pub struct Batch {
-    entries: Vec<(Place, Label, Arc<Checked>)>,
+    entries: Vec<(u64, Label, Arc<Checked>)>,
     /// Whether more are ready to go.
     pub has_more: bool,
 }
@@ -106,58 +81,94 @@ impl Queue {
     /// A recipient's next batch.
     pub fn outgoing(&mut self, Recipient { number, head, can_run }: Recipient<'_>) -> Batch {
         let mut outbox = self.outboxes.remove(&number).unwrap_or_default();
+        outbox.charged.resize(self.members.all.len(), 0);
         if outbox.head.replace(head) != Some(head) {
             self.choose_front(&mut outbox, can_run);
+        } else {
+            for (entry, charge) in self.by_age(self.entries.range(outbox.seen + 1..).map(|it| it.1), can_run)
+            {
+                let is_in_window = outbox.spare > 0;
+                outbox.spare = outbox.spare.saturating_sub(charge);
+                self.consider(&mut outbox, (entry, charge), is_in_window);
+            }
         }
+        outbox.seen = self.latest;
         let (mut entries, mut bytes) = (Vec::new(), 0);
         while bytes < BATCH_BYTES
             && entries.len() < BATCH_COUNT
-            && let Some(place @ (_, next)) = outbox.unsent.pop_first()
+            && let Some(next) = outbox.unsent.iter_mut().find_map(VecDeque::pop_front)
         {
-            if let Some(entry) = self.entries.get(&next).filter(|it| it.is_awake() && can_run(&it.checked))
+            if let Some(entry) = self.entries.get(&next).filter(|it| it.is_awake())
                 && outbox.sent.insert(next)
             {
                 bytes += entry.checked.encoded_size();
-                entries.push((place, entry.label(), entry.checked.clone()));
+                entries.push((next, entry.label(), entry.checked.clone()));
             }
         }
-        let has_more = !outbox.unsent.is_empty();
+        let has_more = outbox.unsent.iter().any(|it| !it.is_empty());
         self.outboxes.insert(number, outbox);
         Batch { entries, has_more }
     }
 
     fn choose_front(&self, outbox: &mut Outbox, can_run: CanRun<'_>) {
-        let window = WINDOW_BLOCKS * self.rate();
-        let is_owed = |entry: &&Entry| entry.is_accepted && entry.is_awake() && can_run(&entry.checked);
-        let is_fresh = |entry: &&Entry| !entry.is_late(self.height, &self.size) && is_owed(entry);
-        let mut front = Vec::from_iter(self.entries.values().filter(is_fresh));
-        for by_share in [true, false] {
+        let (block, blocks) = (self.size.weight, if self.was_full { FULL_WINDOW } else { CALM_WINDOW });
+        let rate = self.carried.max(block / self.size.validators.max(1) as u64);
+        let window = rate.saturating_mul(blocks).min(block / 2 * 3);
+        let calls = self.by_age(self.entries.values(), can_run);
+
+        let mut sum = 0;
+        let mut is_in_window =
+            Vec::from_iter(calls.iter().map(|(_, charge)| add(&mut sum, *charge) < window));
+        outbox.spare = window.saturating_sub(sum);
+        if outbox.spare == 0 {
+            let shares =
+                Vec::from_iter(self.members.all.iter().map(|it| part(self.share(it), window, block)));
+            let (mut spent, mut ranked) = (self.members.tally(), Vec::new());
+            for (index, (entry, charge)) in calls.iter().enumerate() {
+                let before = add(&mut spent[entry.member], *charge);
+                let excess = i128::from(before + charge) - i128::from(shares[entry.member]);
+                ranked.extend((before < window).then_some((excess, index)));
+            }
+            ranked.sort_unstable();
             let mut sum = 0;
-            let first =
-                self.in_rounds(by_share, can_run).take_while(|entry| add(&mut sum, entry.cost) < window);
-            front.extend(first);
-            outbox.spare = window.saturating_sub(sum);
+            let first = ranked.into_iter().take_while(|(_, index)| add(&mut sum, calls[*index].1) < window);
+            first.for_each(|(_, index)| is_in_window[index] = true);
         }
-        let (mut owed, mut sum) = (Vec::from_iter(self.entries.values().filter(is_owed)), 0);
-        owed.sort_by_cached_key(|entry| entry.due());
-        front.extend(owed.into_iter().take_while(|entry| add(&mut sum, entry.cost) < window));
-        outbox.charged.clear();
-        let front = by_arrival(front.into_iter()).into_iter();
-        outbox.unsent = front.map(|entry| (outbox.charge(entry, self), entry.number)).collect();
-        outbox.unsent.retain(|(_, number)| !outbox.sent.contains(number));
+        outbox.unsent = Default::default();
+        outbox.charged.fill(0);
+        for (call, is_in_window) in calls.into_iter().zip(is_in_window) {
+            self.consider(outbox, call, is_in_window);
+        }
+    }
+
+    /// Decides whether a member's next call is sent, and how soon.
+    fn consider(&self, outbox: &mut Outbox, (entry, charge): Charged<'_>, is_in_window: bool) {
+        let (member, before) = (&self.members[entry.member], add(&mut outbox.charged[entry.member], charge));
+        let is_within = |share: u64| before < share.max(1) && member.waited <= self.size.calm_wait();
+        let goes_first = entry.is_claimed || is_within(member.share);
+        if (goes_first || is_in_window || is_within(self.share(member)))
+            && !outbox.sent.contains(&entry.number)
+        {
+            outbox.unsent[usize::from(!goes_first)].push_back(entry.number);
+        }
     }
 
     /// Takes back the batch that could not be sent just now.
     pub fn take_back(&mut self, recipient: u64, batch: Batch) {
         let outbox = self.outboxes.get_mut(&recipient).expect("the batch came from it");
-        for (place @ (_, number), ..) in batch.entries {
+        for (number, ..) in batch.entries.into_iter().rev() {
             outbox.sent.remove(&number);
-            outbox.unsent.insert(place);
+            outbox.unsent[0].push_front(number);
         }
     }
 
     /// Forgets the recipients before this one.
     pub fn turn_to(&mut self, recipient: u64) {
         self.outboxes.retain(|number, _| *number >= recipient);
+    }
+
+    /// Has each recipient's front chosen again, since an earlier call may now belong in it.
+    pub(crate) fn reopen_fronts(&mut self) {
+        self.outboxes.values_mut().for_each(|outbox| outbox.head = None);
     }
 }

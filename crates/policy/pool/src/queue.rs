@@ -2,15 +2,16 @@
 
 use crate::{
     copies::Copies,
-    entry::{Arrival, COMMON_COST, Entry, memory},
+    entry::{Arrival, Entry},
+    members::{Member, Members, Seat},
     outbox::Outbox,
-    shares::{Shares, Volume},
+    shares::{Volume, part},
     sleep::Wait,
 };
 use foldhash::fast::RandomState;
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, HashMap},
     sync::Arc,
     time::Duration,
 };
@@ -18,103 +19,77 @@ use stepwise_engine::Checked;
 use stepwise_types::{
     Hash, Height, PublicKey, Receipt,
     api::{MemberQueue, PoolTotals},
+    capacity::STANDARD_TRANSFER,
 };
 
-/// What the network's coming blocks may hold, and who shares them.
+/// What each block holds, and who shares it. All of it is replicated state.
 #[derive(Clone, Copy, Default)]
 pub struct BlockSize {
     /// The time between two blocks.
     pub time: Duration,
-    /// The common calls that fit a block's time.
-    pub calls: usize,
-    /// What one of them weighs.
-    pub call_weight: u64,
-    /// What a block may weigh.
-    pub block_weight: u64,
+    /// What a block's calls may weigh.
+    pub weight: u64,
     /// How many validators there are.
     pub validators: usize,
     /// How many members there are.
     pub members: usize,
 }
 
-/// A queue runs soon if it fits so many blocks, or those of so much time. A short stall then shows as no backlog.
-const SOON_BLOCKS: u64 = 2;
-const SOON: Duration = Duration::from_millis(2500);
+/// In calm times a call waits for so many blocks at most, or for those of so much time if they are short.
+const CALM_BLOCKS: u64 = 2;
+const CALM_TIME: Duration = Duration::from_millis(2500);
 
 impl BlockSize {
-    pub(crate) fn soon_blocks(&self) -> u64 {
-        SOON_BLOCKS.max(SOON.as_millis().checked_div(self.time.as_millis()).unwrap_or(0) as u64)
+    pub(crate) fn calm_wait(&self) -> Height {
+        CALM_BLOCKS.max(CALM_TIME.as_millis().checked_div(self.time.as_millis()).unwrap_or(0) as u64)
     }
 
-    /// The common calls that fit a block's weight. Unlike those that fit its time, this is no estimate.
-    pub(crate) fn most_calls(&self) -> u64 {
-        self.block_weight / self.call_weight.max(1)
-    }
-
-    /// The cost that a block is expected to hold.
-    pub(crate) fn cost(&self) -> u64 {
-        self.most_calls().min(self.calls as u64).max(1) * COMMON_COST
+    /// Whether a block with calls of this weight may have left others out.
+    pub fn is_full(&self, weight: u64) -> bool {
+        weight > self.weight / 8 * 7
     }
 }
 
-/// One member's transactions at this node.
-#[derive(Default)]
-pub struct Member {
-    /// Those that are awake, oldest first: when each is due, and its number.
-    pub line: BTreeSet<(Height, u64)>,
-    /// The numbers of those that are not accepted.
-    pub queued: BTreeSet<u64>,
-    pub count: usize,
-    pub promised: u64,
-    pub bytes: u64,
-    /// The load of those that wait only for their turn.
-    pub load: u64,
-    /// Whether the last block left one of those late.
-    pub is_behind: bool,
-    /// The load of the accepted ones that wait for a release, after which they need room.
-    pub held_load: u64,
-    /// What the last two that were tried weighed.
-    pub tried: [u64; 2],
-}
-
-/// Sums over all members. Loads count only what waits for nothing but its turn.
+/// Sums over the transactions that clients sent here.
 #[derive(Default)]
 pub struct Sums {
-    pub cost: u64,
+    pub face: u64,
     pub bytes: u64,
-    pub load: u64,
-    pub promised: u64,
+    pub accepted: u64,
     pub accepted_bytes: u64,
-    pub accepted_load: u64,
-    pub reserved_load: u64,
-    pub modest_load: u64,
     pub held_back: u64,
+    /// What the accepted ones that wait only for their turn take of this node's reservation.
+    pub booked: u64,
 }
 
 /// The waiting transactions. It keeps nothing until it is told what to [`expect`](Self::expect).
 #[derive(Default)]
 pub struct Queue {
+    /// Decides which calls are tried.
+    pub(crate) salt: u64,
     /// The finalized height.
     pub(crate) height: Height,
     pub(crate) now: Arrival,
     pub(crate) size: BlockSize,
-    pub(crate) shares: Shares,
+    pub(crate) members: Members,
+    /// How many calm blocks the members' histories stand for.
+    pub(crate) calm_blocks: u64,
+    /// The weight of a block that the usual traffic leaves.
+    pub(crate) spare: u64,
+    /// What is added to each share while few calm blocks are known.
+    pub(crate) doubt: u64,
     /// By number. Every entry comes in through [`Self::put`] and leaves through [`Self::take`], which keep the rest true.
     pub(crate) entries: BTreeMap<u64, Entry>,
     /// Never iterated.
     numbers: HashMap<Hash, u64, RandomState>,
-    pub(crate) members: BTreeMap<PublicKey, Member>,
     pub(crate) sums: Sums,
     pub(crate) latest: u64,
-    /// The cost that the last block took from this node, or half of the figure before if that is more.
+    /// The weight that the last block took from this node, or half of the figure before if that is more.
     pub(crate) carried: u64,
-    /// Whether the last block was nearly full, or left a call late here.
-    pub(crate) is_crowded: bool,
-    is_backlogged: bool,
-    /// The load that it may still promise before the next block.
-    pub(crate) promisable: u64,
-    /// The height of the last [record](Self::record) of the shares.
-    pub(crate) recorded_at: Option<Height>,
+    /// A mean of that over the last calm blocks. It stands through an overload, so the nodes' figures add up to one block.
+    pub(crate) usually_carried: u64,
+    pub(crate) was_full: bool,
+    pub(crate) is_backlogged: bool,
     /// If memory has run out since the last block, the bytes for each unit of share that members were cut back to.
     pub(crate) ceiling: Option<u64>,
     pub(crate) copies: Copies,
@@ -123,10 +98,18 @@ pub struct Queue {
 }
 
 impl Queue {
-    /// Takes the size of the coming blocks.
+    /// An empty queue. Clients must not know its `salt`.
+    pub fn new(salt: u64) -> Self {
+        Self { salt, ..Self::default() }
+    }
+
+    /// Takes the size of the coming blocks, and makes ready for the next. It is due after each block.
     pub fn expect(&mut self, size: BlockSize) {
+        self.usually_carried =
+            part(self.usually_carried, size.weight.min(self.size.weight), self.size.weight);
         self.size = size;
-        self.shares.divide(size.cost(), size.members);
+        self.divide();
+        self.claim();
     }
 
     /// Takes out what a finalized block ran, left expired or otherwise `barred`, and gives clients' transactions
@@ -138,17 +121,24 @@ impl Queue {
         volume: &Volume,
         barred: impl Fn(&Checked) -> bool,
     ) -> Vec<Arc<Checked>> {
-        receipts.iter().for_each(|receipt| self.copies.take(&receipt.id));
-        let ran = Vec::from_iter(receipts.iter().filter_map(|receipt| self.take(&receipt.id)));
-        self.carried = ran.iter().map(|entry| entry.cost).sum::<u64>().max(self.carried / 2);
-        let mut gone = self.remove(height, barred);
-        // A node counts on less than blocks are planned for, until it has timed one.
-        let room = BlockSize { calls: self.size.calls.max(volume.planned), ..self.size }.cost();
-        self.is_crowded = self.is_backlogged || 8 * volume.cost() > 7 * room;
-        self.promisable = self.promisable_in_slot();
-        self.shares.learn(volume, self.is_crowded || self.sums.load > volume.cost());
-        gone.extend(ran.into_iter().map(|entry| entry.checked));
-        gone
+        let (mut ran, mut carried) = (Vec::new(), 0);
+        for Receipt { id, .. } in receipts {
+            if let Some(entry) = self.take(id) {
+                carried += self.members[entry.member].charge(entry.face);
+                ran.push(entry.checked);
+            } else {
+                self.copies.take(id);
+            }
+        }
+        ran.extend(self.remove(height, barred));
+        self.was_full = self.size.is_full(volume.weight());
+        let is_calm = !self.was_full && !self.is_backlogged;
+        self.carried = carried.max(self.carried / 2);
+        if is_calm && !receipts.is_empty() {
+            self.usually_carried = (3 * carried.min(volume.weight()) + self.usually_carried) / 4;
+        }
+        self.learn(volume, is_calm);
+        ran
     }
 
     /// Moves to a height, drops what `is_done` or has expired, and gives clients' transactions among that.
@@ -156,19 +146,26 @@ impl Queue {
         if height != self.height {
             self.now = (height, 0);
         }
-        (self.height, self.ceiling, self.promisable) = (height, None, u64::MAX);
-        let is_gone = |entry: &Entry| entry.lapses <= height || is_done(&entry.checked);
-        self.copies.remove(is_gone);
-        let ids = Vec::from_iter(self.entries.values().filter(|it| is_gone(it)).map(|it| it.checked.id()));
-        let gone = ids.iter().filter_map(|id| self.take(id)).map(|entry| entry.checked).collect();
-        for member in self.members.values_mut() {
-            let mut line = member.line.iter().map(|(_, number)| &self.entries[number]);
-            member.is_behind = line.any(|it| it.is_late(height, &self.size));
+        (self.height, self.ceiling) = (height, None);
+        let is_gone = |entry: &Entry| entry.expires <= height || is_done(&entry.checked);
+        self.copies.remove(height, is_gone);
+        for member in &mut self.members.all {
+            member.queued.clear();
+            member.waited = 0;
         }
-        self.is_backlogged = self.members.values().any(|member| member.is_behind);
-        if self.is_backlogged {
-            self.keep_promises();
+        let mut gone = Vec::new();
+        for entry in self.entries.values() {
+            let member = &mut self.members[entry.member];
+            if is_gone(entry) {
+                gone.push(entry.checked.clone());
+            } else {
+                member.queued.extend((!entry.is_accepted).then_some(entry.number));
+                member.waited = member.waited.max(entry.waited(height));
+            }
         }
+        gone.iter().for_each(|checked| drop(self.take(&checked.id())));
+        self.members.all.iter_mut().filter(|it| it.count == 0).for_each(|member| member.tried = None);
+        self.is_backlogged = self.members.all.iter().any(|member| member.waited > self.size.calm_wait());
         gone
     }
 
@@ -182,9 +179,9 @@ impl Queue {
         self.entries.len() + self.copies.count()
     }
 
-    /// The common calls that they count as.
+    /// The standard transfers that they count as, going by their bytes.
     pub fn common_calls(&self) -> usize {
-        ((self.sums.cost + self.copies.cost) / COMMON_COST) as usize
+        ((self.sums.face + self.copies.face) / STANDARD_TRANSFER) as usize
     }
 
     /// Clients' transactions that wait for something other than their turn.
@@ -199,7 +196,7 @@ impl Queue {
 
     /// Who signed the transactions that clients sent here.
     pub fn signers(&self) -> impl Iterator<Item = &PublicKey> {
-        self.members.keys()
+        self.members.all.iter().filter(|it| it.count > 0).map(|it| &it.key)
     }
 
     /// All that wait: peers' copies, and then clients' in the order of their arrival.
@@ -216,67 +213,54 @@ impl Queue {
 
     /// What clients have waiting here.
     pub fn totals(&self) -> PoolTotals {
-        let Sums { promised: accepted, bytes, .. } = self.sums;
+        let Sums { accepted, bytes, .. } = self.sums;
         PoolTotals { accepted, queued: self.entries.len() as u64 - accepted, bytes, limit_bytes: self.room() }
     }
 
     /// The `most` members with the longest queues here, and after those with the largest shares.
     pub fn busiest(&self, most: usize) -> Vec<MemberQueue> {
-        let idle = self.shares.known().filter(|key| !self.members.contains_key(key));
-        let mut members = Vec::from_iter(self.members.keys().chain(idle).map(|key| self.queue_of(*key)));
-        members.sort_by_key(|it| Reverse((it.accepted + it.queued, it.share)));
-        members.truncate(most);
-        members
+        let mut members = Vec::from_iter(self.members.all.iter().filter(|it| it.count > 0 || it.history > 0));
+        members.sort_unstable_by_key(|it| (Reverse((it.count, it.share)), it.key));
+        members.into_iter().take(most).map(|it| self.queue_of(it.key)).collect()
     }
 
     /// One member's queue here, and its share.
     pub fn queue_of(&self, member: PublicKey) -> MemberQueue {
-        let (count, accepted) = self.members.get(&member).map_or((0, 0), |it| (it.count as u64, it.promised));
-        let share = (self.shares.of(&member) / COMMON_COST).max(1);
+        let known @ &Member { count, accepted, .. } = self.members.get(&member);
+        let share = (self.share(known) / STANDARD_TRANSFER).max(1);
         MemberQueue { member, accepted, queued: count - accepted, share }
     }
 
     pub(crate) fn all_entries(&self) -> impl Iterator<Item = &Entry> {
-        self.copies.after(0).map(|(_, entry)| entry).chain(self.entries.values())
+        self.copies.after(0).chain(self.entries.values())
     }
 
     pub(crate) fn own(&self, id: &Hash) -> Option<&Entry> {
         self.numbers.get(id).map(|number| &self.entries[number])
     }
 
-    /// The cost that this node can count on in each block: an even part, or what blocks have been taking from it.
-    pub(crate) fn rate(&self) -> u64 {
-        self.carried.max(self.even_part())
+    /// For a change that no sum depends on.
+    pub(crate) fn own_mut(&mut self, id: &Hash) -> Option<&mut Entry> {
+        self.entries.get_mut(self.numbers.get(id)?)
     }
 
-    /// A block's cost, divided among the validators.
-    pub(crate) fn even_part(&self) -> u64 {
-        self.size.cost().div_ceil(self.size.validators.max(1) as u64)
+    pub(crate) fn new_entry(&mut self, checked: Arc<Checked>, arrival: Arrival) -> Entry {
+        self.latest += 1;
+        let member = self.members.seat(&checked.signer);
+        Entry::new(checked, self.latest, member, arrival, self.height)
     }
 
     pub(crate) fn put(&mut self, entry: Entry) {
-        let member = self.members.entry(entry.checked.signer).or_default();
-        member.count += 1;
-        member.line.extend(entry.is_awake().then(|| (entry.due(), entry.number)));
-        member.queued.extend((!entry.is_accepted).then_some(entry.number));
-        parts(&entry, member, &mut self.sums).into_iter().for_each(|(sum, part)| *sum += part);
-        let mut outboxes = std::mem::take(&mut self.outboxes);
-        outboxes.values_mut().for_each(|outbox| outbox.note(&entry, self));
-        self.outboxes = outboxes;
+        self.count_in(&entry, |sum, part| *sum += part);
+        let queued = &mut self.members[entry.member].queued;
+        queued.extend((!entry.is_accepted && queued.last() < Some(&entry.number)).then_some(entry.number));
         self.numbers.insert(entry.checked.id(), entry.number);
         self.entries.insert(entry.number, entry);
     }
 
     pub(crate) fn take(&mut self, id: &Hash) -> Option<Entry> {
         let entry = self.entries.remove(&self.numbers.remove(id)?).expect("each number has its entry");
-        let member = self.members.get_mut(&entry.checked.signer).expect("each entry has its member");
-        member.count -= 1;
-        member.line.remove(&(entry.due(), entry.number));
-        member.queued.remove(&entry.number);
-        parts(&entry, member, &mut self.sums).into_iter().for_each(|(sum, part)| *sum -= part);
-        if member.count == 0 {
-            self.members.remove(&entry.checked.signer);
-        }
+        self.count_in(&entry, |sum, part| *sum -= part);
         Some(entry)
     }
 
@@ -287,27 +271,32 @@ impl Queue {
             self.put(entry);
         }
     }
-}
 
-/// Each sum, with what an entry adds to it.
-fn parts<'a>(entry: &Entry, member: &'a mut Member, sums: &'a mut Sums) -> [(&'a mut u64, u64); 13] {
-    let bytes = memory(&entry.checked) + size_of_val(&entry.spares[..]) as u64;
-    let (accepted, ready) = (u64::from(entry.is_accepted), entry.wait.is_none());
-    let load = if ready { entry.load } else { 0 };
-    let held_load = if entry.wait == Some(Wait::Release) { entry.load } else { 0 };
-    [
-        (&mut member.bytes, bytes),
-        (&mut member.load, load),
-        (&mut member.promised, entry.is_promised.into()),
-        (&mut member.held_load, accepted * held_load),
-        (&mut sums.cost, entry.cost),
-        (&mut sums.bytes, bytes),
-        (&mut sums.load, load),
-        (&mut sums.promised, entry.is_promised.into()),
-        (&mut sums.accepted_bytes, accepted * bytes),
-        (&mut sums.accepted_load, accepted * load),
-        (&mut sums.reserved_load, u64::from(entry.is_promised && entry.uses_reserve) * load),
-        (&mut sums.modest_load, u64::from(entry.is_promised && entry.is_modest) * load),
-        (&mut sums.held_back, (!ready).into()),
-    ]
+    /// Changes a member's calls or its price, and books them anew.
+    pub(crate) fn change_member(&mut self, seat: Seat, change: impl FnOnce(&mut Member)) {
+        let member = &mut self.members[seat];
+        self.sums.booked -= member.booking(member.accepted_face);
+        change(member);
+        self.sums.booked += member.booking(member.accepted_face);
+    }
+
+    /// Applies an entry's part to each sum.
+    fn count_in(&mut self, entry: &Entry, apply: impl Fn(&mut u64, u64)) {
+        let bytes = entry.bytes + size_of_val(&entry.spares[..]) as u64;
+        let (accepted, ready) = (u64::from(entry.is_accepted), u64::from(entry.wait.is_none()));
+        let held = accepted * u64::from(entry.wait == Some(Wait::Release));
+        apply(&mut self.sums.face, entry.face);
+        apply(&mut self.sums.bytes, bytes);
+        apply(&mut self.sums.accepted, accepted);
+        apply(&mut self.sums.accepted_bytes, accepted * bytes);
+        apply(&mut self.sums.held_back, 1 - ready);
+        self.change_member(entry.member, |member| {
+            apply(&mut member.count, 1);
+            apply(&mut member.accepted, accepted);
+            apply(&mut member.bytes, bytes);
+            apply(&mut member.face, ready * entry.face);
+            apply(&mut member.held_face, held * entry.face);
+            apply(&mut member.accepted_face, accepted * ready * entry.face);
+        });
+    }
 }

@@ -1,105 +1,124 @@
-//! A member's share follows its usual volume. Every node learns that from the same finalized blocks.
+//! A member's share of a block follows its part of the calm blocks. A full block teaches nothing, so no flood raises one.
 
-use crate::entry::cost;
-use borsh::{BorshDeserialize, BorshSerialize};
-use std::collections::BTreeMap;
-use stepwise_types::{PublicKey, Transaction};
+use crate::{members::Member, queue::Queue};
+use stepwise_engine::weight;
+use stepwise_types::{PublicKey, Transaction, capacity::STANDARD_TRANSFER};
 
-/// The usual volume is a mean over about so many blocks.
+/// What is usual is a mean over about so many calm blocks.
 const MEMORY_BLOCKS: u64 = 32;
 
-/// A block with room to spare counts so many times as much as a full one. So a flood hardly raises its member's share,
-/// and yet a chain that is always nearly full still learns.
-const CALM: u64 = 64;
+/// A block counts as this much in [`Queue::calm_blocks`], so that the count can fade.
+const ONE_BLOCK: u64 = 256;
 
 /// The mean is over this many blocks at least, so that the first ones of a new chain decide little.
 const LEAST_BLOCKS: u64 = 4;
 
-/// A share has room for this many standard deviations of calls that come at random.
+/// A share has room for this many standard deviations of transfers that come at random.
 const DEVIATIONS: u64 = 3;
+
+/// All members divide a block over this evenly, whatever they have sent.
+const EVEN_DIVISOR: u64 = 8;
+
+/// A node that knows no calm block takes each member for one with a block over this. That leaves any likely mix of
+/// members in the order of arrival, and still confines a flood.
+const UNKNOWN_DIVISOR: u64 = 6;
 
 /// What one block holds.
 #[derive(Default)]
 pub struct Volume {
-    /// The signer and cost of each transaction.
-    calls: Vec<(PublicKey, u64)>,
-    /// The common calls that it had time for, or 0 if that is not known.
-    pub(crate) planned: usize,
+    /// The signer, face and weight of each transaction.
+    calls: Vec<(PublicKey, u64, u64)>,
+    weight: u64,
 }
 
 impl Volume {
-    /// The blocks before a start that are worth recalling.
+    /// The calm blocks before a start that are worth recalling.
     pub const RECALLED_BLOCKS: usize = MEMORY_BLOCKS as usize;
 
-    /// That of a block with these transactions.
-    pub fn of<'a>(transactions: impl IntoIterator<Item = &'a Transaction>) -> Self {
-        Self { calls: transactions.into_iter().map(|it| (it.signer, cost(it))).collect(), planned: 0 }
+    /// That of a block whose transactions had these `weights`, and all whose calls had this `weight`.
+    pub fn of<'a>(
+        transactions: impl IntoIterator<Item = &'a Transaction>,
+        weights: &[u64],
+        weight: u64,
+    ) -> Self {
+        let call = |(it, weight): (&Transaction, &u64)| (it.signer, weight::least_of(it), *weight);
+        Self { calls: transactions.into_iter().zip(weights).map(call).collect(), weight }
     }
 
-    /// The same, in a block that had time for so many common calls.
-    pub fn planned_for(self, planned: usize) -> Self {
-        Self { planned, ..self }
+    /// That of a stored block, which does not say what each transaction weighed.
+    pub fn of_stored<'a>(transactions: impl IntoIterator<Item = &'a Transaction>) -> Self {
+        let call = |it: &Transaction| (it.signer, weight::least_of(it), weight::least_of(it));
+        let calls = Vec::from_iter(transactions.into_iter().map(call));
+        Self { weight: calls.iter().map(|(.., weight)| weight).sum(), calls }
     }
 
-    /// How many transactions the block has.
-    pub fn calls(&self) -> usize {
-        self.calls.len()
-    }
-
-    pub(crate) fn cost(&self) -> u64 {
-        self.calls.iter().map(|(_, cost)| cost).sum()
+    /// The weight of all its calls, scheduled ones too.
+    pub fn weight(&self) -> u64 {
+        self.weight
     }
 }
 
-/// Sums over recent blocks, in which older ones count for less and less.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub struct Shares {
-    /// For each member, the sum of its calls' costs, and that of their squares.
-    costs: BTreeMap<PublicKey, [u64; 2]>,
-    total: u64,
-    blocks: u64,
-    /// What every member has beside its usual volume.
-    even: u64,
-}
+impl Queue {
+    /// Learns the shares afresh from calm stored blocks, oldest first, if there are any.
+    pub fn recall(&mut self, blocks: &[Volume]) {
+        if blocks.iter().any(|it| !it.calls.is_empty()) {
+            self.calm_blocks = 0;
+            self.members.all.iter_mut().for_each(|member| member.history = 0);
+            blocks.iter().for_each(|volume| self.learn(volume, true));
+            self.expect(self.size);
+        }
+    }
 
-impl Shares {
-    /// Takes in a block. An empty one says nothing about who sends how much.
-    pub fn learn(&mut self, volume: &Volume, is_full: bool) {
+    /// Takes the members' prices from a block, and their usual weights if it `is_calm`. An empty one says nothing.
+    pub(crate) fn learn(&mut self, volume: &Volume, is_calm: bool) {
         if volume.calls.is_empty() {
             return;
         }
-        let counts = if is_full { 1 } else { CALM };
-        let faded = |sum: u64| sum - (sum * counts).div_ceil(CALM * MEMORY_BLOCKS);
-        self.costs.retain(|_, sums| {
-            *sums = sums.map(faded);
-            sums[0] > 0
-        });
-        for (member, cost) in &volume.calls {
-            let [sum, squares] = self.costs.entry(*member).or_default();
-            *sum += counts * cost;
-            *squares += counts * cost * cost;
+        let mut sums = Vec::new();
+        for (key, face, weight) in &volume.calls {
+            let seat = self.members.seat(key);
+            sums.resize(self.members.all.len(), (0, 0));
+            sums[seat] = (sums[seat].0 + face, sums[seat].1 + weight);
         }
-        (self.total, self.blocks) =
-            (self.costs.values().map(|[sum, _]| sum).sum(), faded(self.blocks) + counts);
+        let faded = |sum: u64| sum - sum.div_ceil(MEMORY_BLOCKS);
+        for (member, (face, weight)) in self.members.all.iter_mut().zip(sums) {
+            member.note_block(face, weight);
+            if is_calm {
+                member.history = faded(member.history) + weight;
+            }
+        }
+        self.sums.booked = self.members.all.iter().map(|it| it.booking(it.accepted_face)).sum();
+        if is_calm {
+            self.calm_blocks = faded(self.calm_blocks) + ONE_BLOCK;
+        }
     }
 
-    /// Divides a quarter of the usual volume evenly, and no less than a sixteenth of a `block`.
-    pub fn divide(&mut self, block: u64, members: usize) {
-        self.even = (self.mean(self.total) / 4).max(block / 16).div_ceil(members.max(1) as u64);
+    /// Divides a block among the members.
+    ///
+    /// The shares of the usual members add up to more than a block, so a backlog that all have in proportion runs in the
+    /// order of arrival. But one member gets at most half of the room that the usual traffic leaves.
+    pub(crate) fn divide(&mut self) {
+        let (block, least_blocks) = (self.size.weight, LEAST_BLOCKS * ONE_BLOCK);
+        let usual = |member: &Member| part(member.history, ONE_BLOCK, self.calm_blocks.max(least_blocks));
+        let total: u64 = self.members.all.iter().map(usual).sum();
+        let spare = block.saturating_sub(total);
+        let even = block / EVEN_DIVISOR / self.size.members.max(1) as u64;
+        for member in &mut self.members.all {
+            let share = part(usual(member), block, total.max(1)).min(usual(member) + spare / 2);
+            member.share = share + DEVIATIONS * share.isqrt() * STANDARD_TRANSFER.isqrt() + even;
+        }
+        (self.members.stranger.share, self.spare) = (even, spare);
+        self.doubt =
+            part(block / UNKNOWN_DIVISOR, least_blocks.saturating_sub(self.calm_blocks), least_blocks);
     }
 
-    fn mean(&self, sum: u64) -> u64 {
-        sum / self.blocks.max(CALM * LEAST_BLOCKS)
+    /// The weight of a member's calls that a block takes by their age.
+    pub(crate) fn share(&self, member: &Member) -> u64 {
+        (member.share + self.doubt).max(1)
     }
+}
 
-    /// The cost that a member may run in a block before any other gets more than its own share.
-    pub fn of(&self, member: &PublicKey) -> u64 {
-        let [usual, variance] = self.costs.get(member).unwrap_or(&[0; 2]).map(|sum| self.mean(sum));
-        usual + DEVIATIONS * variance.isqrt() + self.even
-    }
-
-    /// The members that have had calls in recent blocks.
-    pub fn known(&self) -> impl Iterator<Item = &PublicKey> {
-        self.costs.keys()
-    }
+/// So many `parts` of a `whole` that has `all` of them.
+pub fn part(whole: u64, parts: u64, all: u64) -> u64 {
+    u64::try_from(u128::from(whole) * u128::from(parts) / u128::from(all.max(1))).unwrap_or(u64::MAX)
 }

@@ -36,6 +36,7 @@ impl Queue {
                 for outbox in self.outboxes.values_mut() {
                     outbox.sent.remove(&entry.number);
                 }
+                self.reopen_fronts();
             }
             self.put(entry);
         }

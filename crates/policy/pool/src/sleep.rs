@@ -18,13 +18,15 @@ pub enum Wait {
 impl Queue {
     /// For each member, the calls that are awake although a block has passed, oldest first. Each height starts with
     /// another member.
-    pub fn passed_over(&self) -> impl Iterator<Item = impl Iterator<Item = &Checked>> {
+    pub fn passed_over(&self) -> Vec<Vec<&Checked>> {
+        let mut lines = vec![Vec::new(); self.members.all.len()];
+        let entries = self.entries.values().filter(|entry| entry.ready_at < self.height);
+        self.by_age(entries, &|_| true).into_iter().for_each(|(it, _)| lines[it.member].push(&*it.checked));
+        lines.retain(|line| !line.is_empty());
         let draw = u32::from_le_bytes(Hash::of(&self.height.to_le_bytes()).0.as_chunks().0[0]);
-        let count = self.members.len();
-        self.members.values().cycle().skip(draw as usize % count.max(1)).take(count).map(|member| {
-            let line = member.line.iter().map(|(_, number)| &self.entries[number]);
-            line.filter(|entry| entry.ready_at < self.height).map(|entry| &*entry.checked)
-        })
+        let first = draw as usize % lines.len().max(1);
+        lines.rotate_left(first);
+        lines
     }
 
     /// Those that could not run, and that the state is not known to keep out.
@@ -65,7 +67,10 @@ impl Queue {
             copy.wait = next(copy.wait);
         }
         let height = self.height;
-        if self.own(id).is_some_and(|entry| next(entry.wait) != entry.wait) {
+        if let Some(entry) = self.own(id).filter(|entry| next(entry.wait) != entry.wait) {
+            if !entry.is_awake() {
+                self.reopen_fronts();
+            }
             self.change(id, |entry| {
                 entry.wait = next(entry.wait);
                 if entry.wait.is_none() {

@@ -10,19 +10,24 @@ mod sleep;
 
 use super::*;
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     iter,
     ops::{Deref, DerefMut},
     sync::Arc,
 };
-use stepwise_engine::Checked;
-use stepwise_types::{Hash, Height, Nonce, Outcome, PublicKey, Receipt, Transaction};
+use stepwise_engine::{Checked, weight::least_of};
+use stepwise_types::{
+    Hash, Height, Nonce, Outcome, PublicKey, Receipt, Transaction, capacity::STANDARD_TRANSFER,
+};
 
 const CAPACITY: usize = 100;
 const VALIDATORS: usize = 20;
 const MEMBERS: usize = 256;
 const MEMO: usize = 16 << 10;
-const CALL_WEIGHT: u64 = 40_000;
+const CALL_WEIGHT: u64 = STANDARD_TRANSFER;
+
+/// Nodes draw theirs.
+const SALT: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Tests know a transaction by its number, which is its nonce.
 fn number(checked: &Checked) -> u64 {
@@ -51,17 +56,10 @@ fn admitted(member: u8, number: u64, expires: Height) -> Arc<Checked> {
     sized(member, number, expires, 2)
 }
 
-/// Blocks that are limited by their weight and by their time to so many calls.
+/// Blocks that hold so many transfers.
 fn blocks_of(calls: usize) -> BlockSize {
-    let block_weight = calls as u64 * CALL_WEIGHT;
-    BlockSize {
-        time: std::time::Duration::from_secs(6),
-        calls,
-        call_weight: CALL_WEIGHT,
-        block_weight,
-        validators: VALIDATORS,
-        members: MEMBERS,
-    }
+    let (time, weight) = (std::time::Duration::from_secs(6), calls as u64 * CALL_WEIGHT);
+    BlockSize { time, weight, validators: VALIDATORS, members: MEMBERS }
 }
 
 fn receipts(block: &[Arc<Checked>]) -> Vec<Receipt> {
@@ -69,7 +67,7 @@ fn receipts(block: &[Arc<Checked>]) -> Vec<Receipt> {
 }
 
 fn volume(block: &[Arc<Checked>]) -> Volume {
-    Volume::of(block.iter().map(|it| &***it))
+    Volume::of_stored(block.iter().map(|it| &***it))
 }
 
 /// One node's queue, as its clients see it.
@@ -80,8 +78,8 @@ struct Node {
     confirmed: HashSet<u64>,
     /// The member of each call that has expired, accepted or not.
     expired: Vec<PublicKey>,
-    /// The record of the shares in its home.
-    stored: Vec<u8>,
+    /// What the calls weigh that are heavier than their bytes show, by number.
+    weights: HashMap<u64, u64>,
     others_fill_blocks: bool,
 }
 
@@ -104,7 +102,7 @@ fn queue() -> Node {
 }
 
 fn queue_among(validators: usize) -> Node {
-    let mut queue = Node::default();
+    let mut queue = Node { queue: Queue::new(SALT), ..Node::default() };
     queue.expect(BlockSize { validators, ..blocks_of(CAPACITY) });
     queue.run([]);
     queue
@@ -125,16 +123,18 @@ impl Node {
         let mut calls_so_far = (1 << 32..).map(|number| admitted(member(number), number, 50));
         let block = |_| volume(&Vec::from_iter(calls_so_far.by_ref().take(calls)));
         let blocks = Vec::from_iter((0..Volume::RECALLED_BLOCKS).map(block));
-        self.queue.recall(self.queue.height, &blocks, &self.stored);
+        self.queue.recall(&blocks);
     }
 
     /// Whether the client gets a 202. One that is only queued is sent again, like one that is refused.
     fn insert(&mut self, checked: Arc<Checked>) -> bool {
-        self.insert_weighing(checked, CALL_WEIGHT)
+        let weight = least_of(&checked);
+        self.insert_weighing(checked, weight)
     }
 
     fn insert_weighing(&mut self, checked: Arc<Checked>, weight: u64) -> bool {
         let number = number(&checked);
+        self.weights.extend((weight > least_of(&checked)).then_some((number, weight)));
         if !self.confirmed.contains(&number) && self.queue.answer(&checked.id()).is_none() {
             match self.queue.insert(checked, || Some(weight)) {
                 None => return false,
@@ -181,7 +181,7 @@ impl Node {
     }
 
     fn first(&self, count: usize) -> Vec<u64> {
-        self.in_block_order(0, count, &|_| true).into_iter().map(|checked| number(checked)).collect()
+        self.in_block_order(0, u64::MAX, &|_| true).take(count).map(|(checked, _)| number(checked)).collect()
     }
 
     fn offered(&self) -> Vec<u64> {
@@ -201,9 +201,11 @@ impl Node {
         let foreign = (block.len()..calls)
             .map(|it| signed(MEMBERS as u16 + it as u16 % 50, !(it as u64), self.height() + 50, 2));
         block.extend(foreign.take_while(|_| self.others_fill_blocks));
-        let gone = self.queue.finalized(self.height() + 1, &receipts(&block), &volume(&block), |_| false);
+        let weigh = |it: &Arc<Checked>| self.weights.get(&number(it)).copied().unwrap_or(least_of(it));
+        let weights = Vec::from_iter(block.iter().map(weigh));
+        let volume = Volume::of(block.iter().map(|it| &***it), &weights, weights.iter().sum());
+        let gone = self.queue.finalized(self.height() + 1, &receipts(&block), &volume, |_| false);
         self.queue.expect(self.queue.size);
-        self.queue.record().into_iter().for_each(|record| self.stored = record);
         self.confirmed.extend(&numbers);
         self.expired.extend(gone.iter().filter(|it| !numbers.contains(&number(it))).map(|it| it.signer));
         let gone = gone.iter().map(|checked| number(checked));
@@ -213,7 +215,7 @@ impl Node {
     /// Finalizes a block that takes so many in order. None that was accepted may expire.
     fn take(&mut self, count: usize) -> Vec<u64> {
         let block = self.first(count);
-        assert_eq!(self.run_among(block.clone(), self.size.calls), [0; 0]);
+        assert_eq!(self.run_among(block.clone(), (self.size.weight / CALL_WEIGHT) as usize), [0; 0]);
         block
     }
 

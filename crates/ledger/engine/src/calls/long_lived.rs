@@ -10,7 +10,7 @@ use crate::{
     Fault, Rejection, State,
     records::{Changes, Filed},
 };
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use stepwise_state::Tree;
 use stepwise_types::{
     Hash, Height, Outcome, Receipt, Transaction,
@@ -44,13 +44,15 @@ pub(crate) struct LongLives {
     may_have_short_copy: bool,
     /// Those of the state's own block.
     latest: Arc<[Receipt]>,
+    /// What [`Copies`] needs, once one was asked for.
+    kept_by_id: Arc<OnceLock<Vec<Height>>>,
 }
 
 impl LongLives {
     pub fn after(tree: &Tree, height: Height, latest: Vec<Receipt>) -> Result<Self, Fault> {
         let [first, last] = [1, 1 + EXPIRY_WINDOW].map(|ahead| kept_for_all_copies(height + ahead));
         let may_have_short_copy = Filed::ByIdentity.next_height(tree, first)?.is_some_and(|it| it <= last);
-        Ok(Self { may_have_short_copy, latest: latest.into() })
+        Ok(Self { may_have_short_copy, latest: latest.into(), kept_by_id: Arc::default() })
     }
 }
 
@@ -82,7 +84,7 @@ pub(crate) fn record(
 pub struct Copies<'s> {
     state: &'s State,
     /// The heights through which outcomes are filed by id. With an expiry, each gives one start.
-    kept_by_id: Vec<Height>,
+    kept_by_id: &'s [Height],
 }
 
 impl Copies<'_> {
@@ -148,8 +150,12 @@ impl State {
 
     /// Whether the transaction with this `id` has run, or a copy that bars it. Only reliable until it expires.
     pub(crate) fn try_has_run(&self, id: &Hash, transaction: &Transaction) -> Result<bool, Fault> {
-        let name = self.second_name(transaction).unwrap_or(*id);
-        Ok(self.recent.contains(&name, transaction.expires) || self.filed(transaction)?.is_some())
+        Ok(self.has_run_lately(id, transaction) || self.filed(transaction)?.is_some())
+    }
+
+    /// The part of that which is in memory. [`Copies::ran`] finds the rest.
+    pub fn has_run_lately(&self, id: &Hash, transaction: &Transaction) -> bool {
+        self.recent.contains(&self.second_name(transaction).unwrap_or(*id), transaction.expires)
     }
 
     /// The same for a pool. One that cannot be looked up counts as run, so that it is never called expired.
@@ -164,6 +170,9 @@ impl State {
 
     /// Prepares to look for copies. It finds more than a block does, which cannot afford to try starts.
     pub fn copies(&self) -> Result<Copies<'_>, Fault> {
+        if let Some(kept_by_id) = self.long_lives.kept_by_id.get() {
+            return Ok(Copies { state: self, kept_by_id });
+        }
         let (mut kept_by_id, mut from) = (Vec::new(), 0);
         while kept_by_id.len() < SEARCHED_STARTS
             && let Some(through) = Filed::ById.next_height(&self.tree, from)?
@@ -171,7 +180,7 @@ impl State {
             kept_by_id.push(through);
             from = through + 1;
         }
-        Ok(Copies { state: self, kept_by_id })
+        Ok(Copies { state: self, kept_by_id: self.long_lives.kept_by_id.get_or_init(|| kept_by_id) })
     }
 
     /// How a payment has ended, if this state knows. It is `expired` if the transaction is long-lived and no long-lived

@@ -379,7 +379,7 @@ impl State {
     pub fn try_weight(&self, transaction: &Transaction) -> Result<Option<u64>, Fault> {
         self.trying(|calls| {
             let ran = calls.run_alone(Signer::Member(transaction.signer), &transaction.call)?;
-            Ok(ran.is_ok().then_some(calls.weight))
+            Ok(ran.is_ok().then_some(calls.honest_weight))
         })
     }
 

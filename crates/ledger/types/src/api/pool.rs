@@ -19,7 +19,7 @@ pub struct PoolStatus {
 /// What all members have waiting at one node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PoolTotals {
-    /// The transactions that will run soon.
+    /// The transactions that have a reserved place.
     pub accepted: u64,
     /// Those that wait for their member's turn.
     pub queued: u64,
@@ -34,7 +34,7 @@ pub struct PoolTotals {
 pub struct MemberQueue {
     /// Its key.
     pub member: PublicKey,
-    /// Its transactions that will run soon.
+    /// Its transactions that have a reserved place.
     pub accepted: u64,
     /// Those that wait for its turn.
     pub queued: u64,

@@ -56,13 +56,11 @@ impl Commits {
     }
 
     fn publish(&self, commit: &Commit<'_>) {
-        let Applied { state, receipts, .. } = commit.applied;
-        let calls_per_block = state.limits().transfers() as usize;
+        let Applied { state, receipts, weights, calls_weight, .. } = commit.applied;
         self.news.publish(News::Final {
             state: state.clone(),
             receipts: Arc::from(&**receipts),
-            volume: stepwise_pool::Volume::of(&commit.block.body.transactions).planned_for(calls_per_block),
-            calls_per_block,
+            volume: stepwise_pool::Volume::of(&commit.block.body.transactions, weights, *calls_weight),
         });
         self.work.set_storing(Some(state.height()));
         let limit = state.system().call_limit(state.last_params().block_time_ms);

@@ -49,7 +49,5 @@ pub enum News {
         receipts: Arc<[Receipt]>,
         /// What each member had in it.
         volume: Volume,
-        /// The common calls that each of the network's coming blocks may hold.
-        calls_per_block: usize,
     },
 }

@@ -88,8 +88,7 @@ impl Leader {
             .for_blocks_of(parent.params().block_time_ms)
             .stamp(parent.rules().stamps_return);
         let void = self.chain.void_at(parent.height() + 1, parent.rules());
-        // A transfer between busy accounts weighs half of a standard one.
-        let cursor = Cursor::new(parent.clone(), void, 2 * parent.limits().transfers() as usize);
+        let cursor = Cursor::new(parent.clone(), void);
         let (asked_at, waiting) = (self.env.host.elapsed(), self.pool.waiting());
         let (transactions, cursor) = self.pool.offer(cursor).await;
         self.pool.ordering.observe(waiting, self.env.host.elapsed() - asked_at);

@@ -76,8 +76,10 @@ impl Owner {
             let (id, expires) = (checked.id(), sure_expiry(&checked));
             let (is_barred, is_new) = (held.next() == Some(true), self.queue.get(&id).is_none());
             let must_sleep = parked.next() == Some(true) && self.queue.answer(&id).is_none();
-            if self.copy_has_run(&copies, id, &checked) || state.has_run(&id, &checked) {
-                return Decided(Ok(id));
+            match self.copy_has_run(&copies, id, &checked) {
+                Ok(false) if !state.has_run_lately(&id, &checked) => {}
+                Ok(_) => return Decided(Ok(id)),
+                Err(fault) => return Decided(Err(self.life.refuse(fault).into())),
             }
             if let Some(void) = void.filter(|void| void.covers(&checked)) {
                 return Decided(Err(Refused::Void(void)));
@@ -96,7 +98,7 @@ impl Owner {
             let Some(answer) = self.queue.insert(checked.clone(), weigh) else {
                 return Decided(Err(Refused::Full));
             };
-            let answer = if must_sleep { self.queue.disclaim(&id) } else { answer };
+            let answer = if must_sleep { self.queue.overrule(&id, Answer::Queued) } else { answer };
             if must_ask {
                 self.asked.open.insert(id);
                 return Open(checked);
@@ -114,14 +116,13 @@ impl Owner {
     }
 
     /// Whether this payment is known to have run, under any start. Its id then has that outcome.
-    fn copy_has_run(&self, copies: &Copies<'_>, id: Hash, transaction: &Transaction) -> bool {
-        // A block would meet any fault itself.
-        if let Ok(Some((height, outcome))) = copies.ran(transaction) {
+    fn copy_has_run(&self, copies: &Copies<'_>, id: Hash, transaction: &Transaction) -> Result<bool, Fault> {
+        if let Some((height, outcome)) = copies.ran(transaction)? {
             self.statuses.lock().copy_ran(id, height, outcome);
-            return true;
+            return Ok(true);
         }
-        transaction.starts.is_some()
-            && self.statuses.lock().is_copy(id, &transaction.identity(&self.env.chain_id))
+        Ok(transaction.starts.is_some()
+            && self.statuses.lock().is_copy(id, &transaction.identity(&self.env.chain_id)))
     }
 
     /// A repeat of what has run is accepted even after its expiry, or its signer's removal.
@@ -139,7 +140,8 @@ impl Owner {
         }
         let id = transaction.id(&self.env.chain_id);
         let has_run = self.statuses.lock().has_run(&id);
-        let has_run = has_run || self.copy_has_run(copies, id, &transaction);
+        let has_run =
+            has_run || self.copy_has_run(copies, id, &transaction).map_err(|it| self.life.refuse(it))?;
         (has_run && transaction.is_signed(&self.env.chain_id))
             .then_some(id)
             .ok_or(Refused::Invalid(rejection))

@@ -1,6 +1,6 @@
 //! A follower accepts a transaction only once a validator has.
 //!
-//! Validators do not know how many followers there are, so only a validator can say that a call will run soon. A new
+//! Validators do not know how many followers there are, so only a validator can reserve a place for a call. A new
 //! transaction is in the follower's queue while it asks, but is not pending, and is sent nowhere else.
 
 use super::{
@@ -24,10 +24,10 @@ impl Owner {
             let id = checked.id();
             self.asked.open.remove(&id);
             match reply {
-                Reply::Taken => self.queue.overrule(&id, Answer::Accepted),
+                Reply::Taken => _ = self.queue.overrule(&id, Answer::Accepted),
                 // What was promised for a copy under another key stands.
                 Reply::Queued if self.queue.get(&id) != Some(checked) => {}
-                Reply::Queued => self.queue.overrule(&id, Answer::Queued),
+                Reply::Queued => _ = self.queue.overrule(&id, Answer::Queued),
                 Reply::Full | Reply::Unsure => self.queue.withdraw(checked),
             }
             accepted.extend(self.queue.get(&id).cloned());

@@ -44,6 +44,8 @@ pub struct Pool {
     /// The last loss after which the pool was emptied.
     emptied: Mutex<Option<Hash>>,
     pub(super) statuses: Arc<Statuses>,
+    /// For the queue.
+    pub(super) salt: u64,
     /// Told when peers have sent a whole batch.
     pub(super) batch_due: Arc<Notify>,
 }
@@ -59,6 +61,7 @@ impl Pool {
             gauges: watch::Sender::default(),
             emptied: Mutex::default(),
             statuses: Arc::new(Statuses::new(Outcomes::new(salt, OUTCOME_BYTES))),
+            salt: u64::from_le_bytes(Hash::of(&salt).0.as_chunks().0[0]),
             batch_due: Arc::default(),
         }
     }
@@ -85,11 +88,11 @@ impl Pool {
         self.ask(move |owner| owner.offer(cursor)).await.unwrap_or_default()
     }
 
-    /// Moves to a state whose blocks were not seen one by one, before it is served. The `volumes` are its last blocks'.
-    pub fn jump(&self, state: State, outcomes: Outcomes, volumes: Vec<Volume>, calls_per_block: usize) {
+    /// Moves to a state whose blocks were not seen one by one, before it is served. The `volumes` are its last calm blocks'.
+    pub fn jump(&self, state: State, outcomes: Outcomes, volumes: Vec<Volume>) {
         drop(self.take_news());
         self.statuses.note(state.height(), Progress::Jump(outcomes));
-        self.tell(move |owner| owner.jump(state, &volumes, calls_per_block));
+        self.tell(move |owner| owner.jump(state, &volumes));
     }
 
     /// Drops the transactions and messages that waited when the operators accepted a loss. In the lost blocks a payment
@@ -142,10 +145,10 @@ impl Pool {
                 News::Coming { signatures, count } => {
                     self.job(move |owner| foresee(owner, signatures, count))
                 }
-                News::Final { state, receipts, volume, calls_per_block } => {
+                News::Final { state, receipts, volume } => {
                     self.statuses.note(state.height(), Progress::Block(receipts.clone()));
                     self.statuses.note(state.height(), Progress::Block(state.receipts_by_identity().clone()));
-                    self.job(move |owner| owner.finalized(state, &receipts, &volume, calls_per_block))
+                    self.job(move |owner| owner.finalized(state, &receipts, &volume))
                 }
             };
             jobs.push(job);
@@ -206,12 +209,12 @@ mod tests {
             storage,
             names,
         });
-        let offered = async || pool.offer(Cursor::new(state.clone(), None, 9)).await.0;
+        let offered = async || pool.offer(Cursor::new(state.clone(), None)).await.0;
         let test = async {
             for _ in 0..2 {
                 let (next, call) = (state.clone(), checked.clone());
                 pool.tell(move |owner| {
-                    owner.finalized(next, &[], &Volume::default(), 100);
+                    owner.finalized(next, &[], &Volume::default());
                     owner
                         .statuses
                         .lock()

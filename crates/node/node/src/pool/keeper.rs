@@ -22,6 +22,7 @@ use std::{
     collections::VecDeque, convert::Infallible, iter::repeat, mem, pin::pin, sync::Arc, time::Duration,
 };
 use stepwise_host::panics::Panicked;
+use stepwise_pool::Queue;
 use stepwise_types::Transaction;
 
 /// The requests that are checked together.
@@ -64,7 +65,7 @@ impl Keeper {
             messages: self.messages.clone(),
             statuses: self.pool.statuses.clone(),
             batch_due: self.pool.batch_due.clone(),
-            queue: Default::default(),
+            queue: Queue::new(self.pool.salt),
             busiest: Default::default(),
             forwarded: Default::default(),
             waits: Default::default(),

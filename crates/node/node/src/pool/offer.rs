@@ -13,15 +13,16 @@ pub struct Cursor {
     void: Option<Void>,
     /// The last arrival number that was looked at.
     after: u64,
-    calls: usize,
+    weight: u64,
     bytes: usize,
 }
 
 impl Cursor {
-    /// A cursor that has offered nothing yet to the block after `parent`, and will offer `calls` transactions
-    /// at most, none of them `void`.
-    pub fn new(parent: State, void: Option<Void>, calls: usize) -> Self {
-        Self { bytes: parent.rules().max_transactions_bytes, parent, void, after: 0, calls }
+    /// A cursor that has offered nothing yet to the block after `parent`, and will offer nothing that is `void`.
+    pub fn new(parent: State, void: Option<Void>) -> Self {
+        // Calls may weigh less than they are charged, and some may be left out.
+        let weight = parent.limits().calls / 2 * 3;
+        Self { bytes: parent.rules().max_transactions_bytes, parent, void, after: 0, weight }
     }
 }
 
@@ -59,18 +60,21 @@ impl Owner {
             self.check_forwarded();
         }
         let can_follow = self.follows(&cursor.parent);
-        let order = self.queue.in_block_order(cursor.after, cursor.calls + 1, &|checked| {
+        let order = self.queue.in_block_order(cursor.after, cursor.weight, &|checked| {
             can_follow(checked) && !cursor.void.is_some_and(|void| void.covers(checked))
         });
         drop(can_follow);
-        let mut offered = Vec::with_capacity(order.len().min(cursor.calls));
-        for checked in order {
-            if cursor.calls == 0 || cursor.bytes < checked.encoded_size() {
+        let mut offered = Vec::with_capacity(order.size_hint().0);
+        for (checked, weight) in order {
+            if cursor.bytes < checked.encoded_size() {
                 return (offered, None);
             }
-            cursor.calls -= 1;
             cursor.bytes -= checked.encoded_size();
+            cursor.weight = cursor.weight.saturating_sub(weight);
             offered.push(Transaction::clone(checked));
+            if cursor.weight == 0 {
+                return (offered, None);
+            }
         }
         (offered, Some(Cursor { after: self.queue.latest(), ..cursor }))
     }

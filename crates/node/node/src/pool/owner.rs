@@ -5,7 +5,7 @@ use crate::{
     blocks::Heads, chain::Chain, clock::Clock, env::Env, life::Life, priority::aside, voting::Voting,
 };
 use std::{collections::BTreeSet, sync::Arc};
-use stepwise_engine::{Checked, Fault, Migration, State, weight};
+use stepwise_engine::{Checked, Fault, Migration, State};
 use stepwise_pool::{BlockSize, Queue, Volume};
 use stepwise_types::{
     Receipt,
@@ -45,7 +45,7 @@ pub struct Owner {
 pub struct Gauges {
     /// Checked transactions, from clients and peers.
     pub transactions: usize,
-    /// The common calls that those count as.
+    /// The standard transfers that those count as.
     pub common_calls: usize,
     pub totals: PoolTotals,
     pub busiest: Arc<[MemberQueue]>,
@@ -77,13 +77,12 @@ impl Owner {
     }
 
     /// Takes in the next finalized block. The queue sees every block, so what expires in it has never run.
-    pub(super) fn finalized(&mut self, state: State, receipts: &[Receipt], volume: &Volume, calls: usize) {
+    pub(super) fn finalized(&mut self, state: State, receipts: &[Receipt], volume: &Volume) {
         self.messages.finalized(&state);
         // The next block meets any fault itself.
         let _ = self.set_aside_blocked(&state);
         let copy_ran = |it: &Checked| state.may_have_copy(it) && state.has_run(&it.id(), it);
         let mut gone = self.queue.finalized(state.height(), receipts, volume, copy_ran);
-        self.store_shares();
         // The state has forgotten what ran in its last possible block.
         let named = receipts.iter().chain(state.receipts_by_identity().iter());
         let last_chance = named.filter(|receipt| receipt.expires == state.height());
@@ -98,11 +97,13 @@ impl Owner {
         gone.extend(self.drop_unauthorized(&state));
         let mut statuses = self.statuses.lock();
         for long_lived in gone.iter().filter(|it| it.starts.is_some()) {
-            statuses.is_copy(long_lived.id(), &long_lived.identity(state.chain_id()));
+            if !statuses.has_run(&long_lived.id()) {
+                statuses.is_copy(long_lived.id(), &long_lived.identity(state.chain_id()));
+            }
         }
         statuses.settled(&gone, &expired);
         drop(statuses);
-        self.follow(state, calls);
+        self.follow(state);
     }
 
     /// What a removed member or a revoked key has signed would stay at the front, and keep all behind it out of blocks.
@@ -125,7 +126,7 @@ impl Owner {
         }
         let (mut blocked, mut in_vain) = (Vec::new(), 0);
         for waiting in self.queue.passed_over() {
-            let mut late = waiting.filter(|checked| can_follow(checked, state)).peekable();
+            let mut late = waiting.into_iter().filter(|checked| can_follow(checked, state)).peekable();
             while in_vain < TRIED_IN_VAIN && late.peek().is_some() {
                 let batch = Vec::from_iter(late.by_ref().take(TRIED_AT_ONCE));
                 let calls = Vec::from_iter(batch.iter().map(|checked| &***checked));
@@ -158,7 +159,8 @@ impl Owner {
     /// nothing until the next.
     pub(super) fn start_over(&mut self) {
         tracing::error!("emptied the pool after a bug, so clients must send their calls again");
-        (self.queue, self.busiest, self.forwarded, self.waits, self.asked, self.state) = Default::default();
+        self.queue = Queue::new(u64::from_le_bytes(self.env.host.random()));
+        (self.busiest, self.forwarded, self.waits, self.asked, self.state) = Default::default();
         self.statuses.lock().forget_pending();
     }
 
@@ -169,37 +171,38 @@ impl Owner {
 
     /// Moves to a state whose blocks were not seen one by one. What is past its expiry may have run in
     /// a block that this node never held, so it is forgotten and not called expired.
-    pub(super) fn jump(&mut self, state: State, volumes: &[Volume], calls: usize) {
-        self.recall_shares(state.height(), volumes);
+    pub(super) fn jump(&mut self, state: State, volumes: &[Volume]) {
+        self.queue.recall(volumes);
         self.messages.finalized(&state);
         let mut gone = self.queue.remove(state.height(), |checked| !can_follow(checked, &state));
         gone.extend(self.drop_unauthorized(&state));
         self.statuses.lock().settled(&gone, &[]);
-        self.follow(state, calls);
+        self.follow(state);
     }
 
-    /// Expects blocks of so many `calls`, holds back what the state keeps out, and lets go what it
-    /// no longer does.
-    fn follow(&mut self, state: State, calls: usize) {
+    /// Holds back what the state keeps out, lets go what it no longer does, and expects its blocks.
+    fn follow(&mut self, state: State) {
         // The next blocks may be built before this node has run a repair, so their leaders need its calls now.
         let enacts_next =
             state.system().pending.as_ref().is_some_and(|it| it.upgrade.height == state.height() + 1);
         if enacts_next || self.state.as_ref().is_none_or(|last| may_have_repaired(last, &state)) {
             self.queue.wake();
         }
-        self.queue.expect(BlockSize {
-            time: state.params().block_time(),
-            calls,
-            call_weight: weight::of_typical_transaction(state.rules()),
-            block_weight: state.system().block_weight,
-            validators: state.epoch().validators.len(),
-            members: state.members().len(),
-        });
-        self.busiest = self.queue.busiest(SHOWN_MEMBERS).into();
-
         // A block would leave these out anyway, and meet any fault itself.
         let _ = self.waits.follow(&state, &mut self.queue);
+        self.queue.expect(block_size(&state));
+        self.busiest = self.queue.busiest(SHOWN_MEMBERS).into();
         self.state = Some(state);
+    }
+}
+
+/// That of the blocks after a state.
+pub(super) fn block_size(state: &State) -> BlockSize {
+    BlockSize {
+        time: state.params().block_time(),
+        weight: state.limits().calls,
+        validators: state.epoch().validators.len(),
+        members: state.members().len(),
     }
 }
 

@@ -1,41 +1,31 @@
-//! Keeps what members usually send, so that their shares outlast an outage.
+//! Reads what members usually send from the stored blocks, so that their shares outlast a restart.
 
-use super::owner::Owner;
+use super::owner::block_size;
 use stepwise_chain::Data;
+use stepwise_engine::State;
 use stepwise_pool::Volume;
-use stepwise_types::{Height, Transaction};
+use stepwise_types::Transaction;
 
-/// Holds the record of the shares, in the home. Without it, stored blocks decide.
-const SHARES_FILE: &str = "shares";
-
-/// A start waits for this, so it reads no further block past this size.
+/// A start waits for this, so it looks at so many headers at most, and reads no further block past this size.
+const SEARCHED_BLOCKS: usize = 1024;
 const RECALLED_BYTES: usize = 32 << 20;
 
-/// The volumes of the blocks up to `last`, oldest first. It stops at one that it cannot read.
-pub fn recall_volumes(data: &Data, last: Height) -> Vec<Volume> {
-    let (mut volumes, mut bytes) = (Vec::new(), 0);
-    for height in (1..=last).rev().take(Volume::RECALLED_BLOCKS) {
-        let Some(Ok(Some(block))) = (bytes < RECALLED_BYTES).then(|| data.history().block(height)) else {
-            break;
-        };
+/// The volumes of the last calm blocks up to this state, oldest first. It stops at one that it cannot read.
+pub fn recall_volumes(data: &Data, state: &State) -> Vec<Volume> {
+    let (history, size, mut volumes, mut bytes) = (data.history(), block_size(state), Vec::new(), 0);
+    for height in (1..=state.height()).rev().take(SEARCHED_BLOCKS) {
+        let Ok(Some(header)) = history.header(height) else { break };
+        if header.weight == 0 || header.sweep_steps == 0 && size.is_full(header.weight) {
+            continue;
+        }
+        let Ok(Some(block)) = history.block(height) else { break };
         bytes += block.body.transactions.iter().map(Transaction::encoded_size).sum::<usize>();
-        volumes.push(Volume::of(&block.body.transactions));
+        let volume = Volume::of_stored(&block.body.transactions);
+        volumes.extend((volume.weight() > 0 && !size.is_full(volume.weight())).then_some(volume));
+        if volumes.len() == Volume::RECALLED_BLOCKS || bytes >= RECALLED_BYTES {
+            break;
+        }
     }
     volumes.reverse();
     volumes
-}
-
-impl Owner {
-    /// Stores the shares if that is due, and does not wait for it. A disk that fails here is for the next commit to find.
-    pub(super) fn store_shares(&mut self) {
-        if let Some(record) = self.queue.record() {
-            let home = self.env.storage.home.clone();
-            drop(self.env.host.blocking(move || home.replace(SHARES_FILE, &record)));
-        }
-    }
-
-    /// Learns the shares from what it has stored, and from the `volumes` of the blocks up to `last`.
-    pub(super) fn recall_shares(&mut self, last: Height, volumes: &[Volume]) {
-        self.queue.recall(last, volumes, &self.env.storage.home.read(SHARES_FILE).unwrap_or_default());
-    }
 }

@@ -46,12 +46,7 @@ impl Opener {
         state.compile_ahead()?;
         let outcomes = self.read_outcomes(data, state.height())?;
         self.heads.reset(Some(state.clone()));
-        self.pool.jump(
-            state.clone(),
-            outcomes,
-            recall_volumes(data, state.height()),
-            state.limits().transfers() as usize,
-        );
+        self.pool.jump(state.clone(), outcomes, recall_volumes(data, &state));
         // The producer starts last, so that no commit can come before the lifecycle has this state.
         self.life.install(&state, || self.start_producer(data, &state));
         Ok(())

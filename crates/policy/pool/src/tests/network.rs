@@ -21,6 +21,12 @@ struct Network {
     /// The calls that the last leader was sent.
     forwarded: usize,
     block_time: Duration,
+    /// Whether the next leader takes nothing.
+    is_faulty: bool,
+    /// The node that all clients use, if there is one.
+    only_node: Option<usize>,
+    /// How many calls got a 202 at once.
+    accepted: usize,
 }
 
 impl Network {
@@ -30,9 +36,20 @@ impl Network {
     }
 
     fn with_block_time(validators: usize, block_time: Duration) -> Self {
-        let (nodes, (open, waits)) =
-            ((0..validators).map(|_| Queue::default()).collect(), Default::default());
-        let mut network = Self { nodes, height: 0, numbers: 0.., open, waits, forwarded: 0, block_time };
+        let nodes = (0..validators).map(|_| Queue::new(SALT)).collect();
+        let (height, open, waits, forwarded, is_faulty, only_node, accepted) = Default::default();
+        let mut network = Self {
+            nodes,
+            height,
+            numbers: 0..,
+            open,
+            waits,
+            forwarded,
+            block_time,
+            is_faulty,
+            only_node,
+            accepted,
+        };
         network.block(2 * USUAL);
         for _ in 0..12 {
             network.send_usual(1);
@@ -45,13 +62,15 @@ impl Network {
     fn send_to(&mut self, node: usize, member: u16, blocks_left: Height) {
         let number = self.numbers.next().unwrap();
         let answer = self.nodes[node].insert(signed(member, number, self.height + blocks_left, 2), || None);
+        self.accepted += usize::from(answer == Some(Answer::Accepted));
         self.open.insert(number, (member, self.height, answer == Some(Answer::Accepted)));
     }
 
     /// Each call goes to a node that is drawn at random.
     fn send(&mut self, member: u16, calls: usize, blocks_left: Height) {
         for _ in 0..calls {
-            self.send_to(draw(!self.numbers.start) as usize % self.nodes.len(), member, blocks_left);
+            let node = self.only_node.unwrap_or(draw(!self.numbers.start) as usize % self.nodes.len());
+            self.send_to(node, member, blocks_left);
         }
     }
 
@@ -75,12 +94,8 @@ impl Network {
         }
     }
 
-    fn block(&mut self, calls: usize) -> usize {
-        self.block_of(calls, calls)
-    }
-
     /// Finalizes a block with room for so many `calls`, and gives how many it ran.
-    fn block_of(&mut self, calls: usize, expected: usize) -> usize {
+    fn block(&mut self, calls: usize) -> usize {
         let (view, validators) = (self.height, self.nodes.len());
         let leader = view as usize % validators;
         self.forwarded = 0;
@@ -92,14 +107,14 @@ impl Network {
                 self.forwarded += 1;
             }
         }
-        let block =
-            Vec::from_iter(self.nodes[leader].in_block_order(0, calls, &|_| true).into_iter().cloned());
+        let block = self.nodes[leader].in_block_order(0, calls as u64 * CALL_WEIGHT, &|_| true);
+        let block = block.take(if self.is_faulty { 0 } else { calls });
+        let block = Vec::from_iter(block.map(|(checked, _)| checked.clone()));
         let (receipts, volume) = (receipts(&block), volume(&block));
         self.height += 1;
         for node in &mut self.nodes {
             node.finalized(self.height, &receipts, &volume, |_| false);
-            let size = BlockSize { time: self.block_time, ..blocks_of(4 * USUAL) };
-            node.expect(BlockSize { validators, calls: expected, members: 600, ..size });
+            node.expect(BlockSize { time: self.block_time, validators, members: 600, ..blocks_of(calls) });
         }
         for checked in &block {
             let (member, sent, _) = self.open.remove(&number(checked)).expect("it runs once");
@@ -196,13 +211,14 @@ fn no_payment_expires_after_an_outage_of_60_nodes_with_no_room_to_spare() {
 /// Members that are not late can then fill every block by themselves. Clients send queued calls to other nodes.
 #[test]
 fn nothing_accepted_expires_while_blocks_hold_less_than_the_usual_traffic() {
-    let cases = [(4, 250, 400, 400), (20, 250, 275, 275), (4, 6000, 90, 275), (20, 6000, 150, 275)];
-    for (validators, block_ms, held, expected) in cases {
+    let cases = [(4, 250, 400), (20, 250, 275), (4, 6000, 90), (20, 6000, 150)];
+    for (validators, block_ms, held) in cases {
         let mut network = Network::with_block_time(validators, Duration::from_millis(block_ms));
+        network.block(held);
         for _ in 0..100 {
             network.send_usual(1);
             [15, 30, 39].into_iter().for_each(|blocks| network.resend_after(blocks));
-            network.block_of(held, expected);
+            network.block(held);
         }
         network.assert_no_accepted_call_expired();
     }
@@ -241,15 +257,16 @@ fn a_node_gains_little_by_calling_a_flood_overdue() {
     assert!(network.longest_wait(0..HONEST) <= 2);
 }
 
-/// Blocks hold a fifth of what nodes expect, and 200 members flood every node.
+/// Blocks hold under a quarter of the usual traffic, and 200 members flood every node.
 #[test]
 fn nothing_accepted_expires_when_many_flood_at_once() {
     for validators in [4, 60] {
         let mut network = Network::new(validators);
+        network.block(100);
         for _ in 0..55 {
             (STRANGER..STRANGER + 200).for_each(|member| network.send(member, 10, 50));
             network.send(0, 5, 50);
-            network.block_of(100, 500);
+            network.block(100);
         }
         network.assert_no_accepted_call_expired();
         assert!(network.longest_wait(0..1) <= 3);
@@ -294,11 +311,11 @@ fn waits_of_the_accepted(validators: usize) -> Vec<Height> {
 }
 
 #[test]
-fn in_a_long_overload_every_accepted_call_runs_within_five_blocks() {
+fn in_a_long_overload_every_accepted_call_runs_ten_blocks_before_its_expiry() {
     for validators in [4, 24, 60] {
         let waits = waits_of_the_accepted(validators);
         assert!(waits.len() > 30 * USUAL, "{validators} nodes accepted only {}", waits.len());
-        assert!(waits.last() <= Some(&5), "on {validators} nodes, one took {:?} blocks", waits.last());
+        assert!(waits.last() <= Some(&40), "on {validators} nodes, one took {:?} blocks", waits.last());
     }
 }
 
@@ -309,7 +326,8 @@ fn a_new_node_lets_a_flood_delay_no_other_member() {
         let mut network = Network::new(4);
         for block in 0..80 {
             if block == 20 {
-                network.nodes[3].shares = Default::default();
+                network.nodes[3].members.all.iter_mut().for_each(|member| member.history = 0);
+                network.nodes[3].calm_blocks = 0;
             }
             network.send(flooder, 2 * USUAL, 50);
             network.send_usual(1);
@@ -324,22 +342,79 @@ fn a_new_node_lets_a_flood_delay_no_other_member() {
 /// All send twice their usual for 20 blocks, which hold a quarter more than that usual. In the order of their arrival,
 /// no call would take over 13 blocks.
 #[test]
-#[should_panic(expected = "known issue: k140-uneven-waits")]
-fn known_issue_a_backlog_that_all_members_share_runs_oldest_first() {
+fn a_backlog_that_all_members_share_runs_oldest_first() {
     let mut network = Network::new(60);
     for block in 0..90 {
         network.send_usual(if block < 20 { 2 } else { 1 });
         network.block(USUAL * 5 / 4);
     }
     let longest = network.longest_wait(0..HONEST);
-    assert!(longest <= 13 + 3, "known issue: k140-uneven-waits: {longest} blocks");
+    assert!(longest <= 13 + 3, "a call took {longest} blocks");
 }
 
-/// Each of 600 members stays within its allowance at every node.
 #[test]
-fn what_is_accepted_of_a_sudden_burst_of_all_members_runs_within_seven_blocks() {
+fn what_is_accepted_of_a_sudden_burst_of_all_members_runs_at_the_full_rate_of_blocks() {
     let mut network = Network::new(24);
     (0..600).for_each(|member| network.send(member, 20, 50));
-    (0..7).for_each(|_| _ = network.block(2 * USUAL));
-    assert_eq!(network.open.values().filter(|(.., is_accepted)| *is_accepted).count(), 0);
+    (0..(600 * 20usize).div_ceil(2 * USUAL)).for_each(|_| _ = network.block(2 * USUAL));
+    assert_eq!(network.open.len(), 0);
+}
+
+/// Strangers flood every node with five times what blocks hold, for any expiry. The faulty leaders come first, when
+/// the nodes begin to claim their parts, or just before the usual expiry.
+#[test]
+fn nothing_accepted_expires_while_all_are_flooded_and_f_leaders_in_a_row_take_nothing() {
+    for (validators, first_faulty) in [(4, 0), (13, 0), (60, 0), (60, 15), (60, 31)] {
+        let (mut network, faulty) = (Network::new(validators), (validators - 1) / 3);
+        network.block(100);
+        network.accepted = 0;
+        for block in 0..75 {
+            for member in (STRANGER..STRANGER + 250).take_while(|_| block < 25) {
+                for blocks_left in [50, 1 + Height::from(draw(network.numbers.start)) % 50] {
+                    network.send(member, 1, blocks_left);
+                }
+            }
+            network.is_faulty = (block + validators - first_faulty) % validators < faulty;
+            network.block(100);
+        }
+        let lost = Vec::from_iter(network.open.values().filter(|(.., is_accepted)| *is_accepted));
+        assert!(lost.is_empty(), "on {validators} nodes, with faults from block {first_faulty}: {lost:?}");
+        assert!(network.accepted >= 10 * 100 && network.open.len() >= 50 * 100, "{}", network.accepted);
+    }
+}
+
+/// In the first block a node cannot know that it is the only one.
+#[test]
+fn ordinary_traffic_that_all_goes_to_one_node_is_accepted_and_runs_at_once() {
+    for validators in [4, 13, 60, 300] {
+        let mut network = Network::new(validators);
+        network.only_node = Some(1);
+        for block in 0..6 {
+            network.send_usual(1);
+            let queued = network.open.values().filter(|it| it.1 == network.height && !it.2).count();
+            assert!(
+                queued == 0 || block == 0 && validators > 13,
+                "{queued} of block {block} on {validators}"
+            );
+            network.block(USUAL * 3 / 2);
+        }
+        assert!(network.longest_wait(0..HONEST) <= 2);
+    }
+}
+
+/// It claims its reserved part, and all the rest, for a stranger's flood.
+#[test]
+fn a_node_that_claims_all_gains_under_a_third_of_a_block() {
+    let mut network = Network::new(4);
+    for _ in 0..20 {
+        let leader = &mut network.nodes[network.height as usize % 4];
+        for number in network.numbers.by_ref().take(USUAL) {
+            let label = Label::new((0, 0), true).claimed();
+            leader.insert_copy(key(9), label, signed(STRANGER, number, network.height + 1, 2));
+            network.open.insert(number, (STRANGER, network.height, false));
+        }
+        network.send_usual(1);
+        network.block(USUAL * 3 / 2);
+    }
+    assert!(network.longest_wait(0..HONEST) <= 2);
 }

@@ -44,22 +44,37 @@ fn what_is_sent_first_after_an_outage_runs_first() {
     assert_eq!(queue.offered(), Vec::from_iter(sent));
 }
 
+/// Each of 20 nodes has a part of 3.1 calls. The oldest are those of a node that claims far more.
 #[test]
-fn half_of_a_block_goes_to_the_oldest_and_half_to_the_nodes_in_turn() {
+fn a_block_takes_what_each_node_claims_of_its_part_and_then_the_oldest() {
     let mut queue = queue();
     for number in 0..250 {
         let (peer, since) = if number < 50 { (0, 1) } else { (1 + number as u16 % 20, 2) };
-        assert!(queue.copy(peer, since, number));
+        let label = Label::new((since, 0), true);
+        assert!(queue.copy_labelled(
+            peer,
+            if (25..70).contains(&number) { label.claimed() } else { label },
+            number
+        ));
     }
-    let block = &queue.offered()[..42];
-    assert!((0..21).chain(50..70).all(|number| block.contains(&number)));
+    let first = iter::once(25).chain(50..70).chain(26..42);
+    assert_eq!(queue.first(62), Vec::from_iter(first.chain(0..25)));
+}
+
+#[test]
+fn no_peer_can_keep_anothers_claim_from_a_call() {
+    let mut queue = queue();
+    let claimed = Label::new((1, 0), true).claimed();
+    (0..300).for_each(|number| assert!(queue.copy_labelled(1, claimed, number)));
+    queue.copy_labelled(2, claimed, 299);
+    assert!(queue.first(5).contains(&299));
 }
 
 #[test]
 fn a_leader_is_sent_twice_what_blocks_take_of_a_backlog() {
-    let mut queue = queue_among(4);
+    let mut queue = Node { others_fill_blocks: true, ..queue_among(4) };
     queue.fill(0, 0..200);
-    assert_eq!(queue.sent(1).len() as u64, queue.totals().accepted);
+    assert_eq!(queue.sent(1).len(), CAPACITY * 3 / 2);
     [0, 20, 30].into_iter().for_each(|count| drop(queue.take(count)));
     assert_eq!(queue.sent(2), Vec::from_iter(50..110));
 }
@@ -90,15 +105,15 @@ fn a_block_is_topped_up_with_only_what_has_arrived_since() {
     assert!(queue.pay(1, 1) && queue.copy(1, 1, 2));
     let latest = queue.latest();
     assert!(queue.copy(1, 0, 3) && queue.pay(1, 4) && queue.pay(1, 1));
-    assert!(queue.in_block_order(latest, 9, &|_| true).into_iter().map(|it| number(it)).eq([3, 4]));
-    assert!(queue.in_block_order(queue.latest(), 9, &|_| true).is_empty());
+    assert!(queue.in_block_order(latest, u64::MAX, &|_| true).map(|(it, _)| number(it)).eq([3, 4]));
+    assert_eq!(queue.in_block_order(queue.latest(), u64::MAX, &|_| true).count(), 0);
 }
 
 #[test]
 fn a_leader_that_one_peer_has_filled_still_takes_anothers_calls() {
     let mut queue = queue();
     assert!((0..10_000).any(|number| !queue.copy(1, 0, number)));
-    assert!(queue.copy(2, 1, 10_000));
+    assert!(queue.copy_labelled(2, Label::new((1, 0), true).claimed(), 10_000));
     assert!(queue.first(4).contains(&10_000));
 }
 
@@ -168,12 +183,12 @@ fn a_late_accepted_call_is_sent_before_those_that_expire_after_it() {
 }
 
 #[test]
-fn a_leader_takes_the_news_that_a_copy_is_hastened_and_runs_it_before_older_ones() {
+fn a_leader_takes_the_news_that_a_copy_is_claimed_and_runs_it_before_older_ones() {
     let mut queue = queue();
     (0..40).for_each(|_| drop(queue.run([])));
     assert!(queue.copy(1, 0, 1) && queue.copy(2, 39, 2));
     assert_eq!(queue.offered(), [1, 2]);
-    // The call of block 39, backdated to block 14.
+    // Release 0.8.0 also backdates such a call, here from block 39 to block 14.
     queue.copy_labelled(2, Label(0x2000_0000_03a0_0000), 2);
     assert_eq!(queue.offered(), [2, 1]);
 }

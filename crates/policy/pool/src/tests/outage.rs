@@ -7,19 +7,6 @@ fn every_payment_of_a_long_outage_gets_in_if_blocks_carry_the_traffic() {
     all_get_in_after(30, |_| (100, 105));
 }
 
-#[test]
-fn the_record_of_the_shares_is_pinned() {
-    let mut node = queue_among(4);
-    let height = node.height();
-    let content = stepwise_types::encode(&(height, 1u32, key(7), [2u64, 3], [4u64, 5, 6]));
-    let record = [&Hash::of(&content).0[..], &content].concat();
-    node.queue.recall(height, &[], &record);
-    node.queue.is_crowded = true;
-    let again = node.queue.record().unwrap();
-    // The last number, which every member has beside its usual volume, is worked out afresh.
-    assert_eq!((again.len(), &again[32..108]), (116, &record[32..108]));
-}
-
 /// The first blocks hold under half of what the node expects.
 #[test]
 fn a_long_first_queue_after_an_outage_shuts_out_none_of_the_oldest() {
@@ -72,8 +59,7 @@ fn every_payment_of_an_outage_gets_in_while_blocks_have_room_for_it() {
 
 /// As on a node that holds a state, and none of the blocks before it.
 #[test]
-#[should_panic(expected = "known issue: k126-shares-after-a-restart")]
-fn known_issue_no_payment_of_an_outage_expires_where_no_shares_are_known() {
+fn no_payment_of_an_outage_expires_where_no_shares_are_known() {
     resend_in_lumps_after(34, false);
 }
 
@@ -107,7 +93,7 @@ fn resend_in_lumps_after(outage_blocks: u64, has_blocks: bool) {
             }
             queue.take(forwarded.min(TRAFFIC * percent / 100));
         }
-        assert_eq!(queue.expired.len(), 0, "known issue: k126-shares-after-a-restart");
+        assert_eq!(queue.expired.len(), 0);
     }
 }
 

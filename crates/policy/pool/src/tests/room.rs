@@ -27,14 +27,17 @@ fn nothing_expires_in_a_sudden_flood_of_dear_calls() {
     }
 }
 
-/// Its calls are slow for their weight. So the node's share is a fifth of an even one.
+/// The node gets no more than its part, and every fourth leader gives it nothing.
 #[test]
-fn nothing_expires_in_a_sudden_flood_that_no_node_can_measure() {
+fn nothing_expires_in_a_sudden_flood_of_which_blocks_take_only_what_is_reserved() {
     let mut queue = queue_among(4);
-    (0..2000).for_each(|number| _ = queue.pay(0, number));
+    (0..2000).for_each(|number| _ = queue.pay(number as u8, number));
+    assert!(queue.totals().accepted >= 5 * CAPACITY as u64);
     while queue.count() > 0 {
-        let expired = queue.run(queue.offered().into_iter().take(CAPACITY / 20));
-        assert!(expired.is_empty(), "{expired:?}");
+        let claimed = queue.entries.values().filter(|it| it.is_claimed).map(|it| number(&it.checked));
+        let part = if queue.height().is_multiple_of(4) { 0 } else { (CAPACITY * 5 / 8).div_ceil(4) };
+        let taken = Vec::from_iter(claimed.take(part));
+        assert_eq!(queue.run(taken), [0; 0]);
     }
 }
 
@@ -76,17 +79,6 @@ fn dear_calls_that_blocks_carry_are_not_refused() {
 }
 
 #[test]
-fn a_node_that_carries_the_whole_load_has_its_full_room_once_blocks_have_shown_that() {
-    let (mut queue, mut numbers) = (Node { others_fill_blocks: false, ..queue_among(100) }, 0..);
-    let mut flood =
-        |queue: &mut Node| numbers.by_ref().take(1000).filter(|&number| queue.pay(0, number)).count();
-    let first = flood(&mut queue);
-    queue.take(1000);
-    queue.take(0);
-    assert_eq!((first, flood(&mut queue)), (4, 2 * CAPACITY));
-}
-
-#[test]
 fn bytes_are_bounded() {
     let mut queue = queue();
     queue.expect(BlockSize { validators: 4, ..blocks_of(1_000_000) });
@@ -106,7 +98,7 @@ fn refusals(offered_each: usize, blocks: impl IntoIterator<Item = (usize, usize)
         refused += numbers.by_ref().take(offered_each).filter(|&number| !queue.pay(0, number)).count();
         queue.take(taken);
         let waits =
-            queue.entries.values().filter(|it| it.is_promised).map(|it| queue.height() + 1 - it.ready_at);
+            queue.entries.values().filter(|it| it.is_accepted).map(|it| queue.height() + 1 - it.ready_at);
         longest = waits.fold(longest, Height::max);
     }
     (refused, longest)
@@ -128,13 +120,12 @@ fn the_door_stays_open_while_blocks_grow_after_a_start() {
     }
 }
 
+/// Blocks take less than the node's part.
 #[test]
-fn the_door_closes_two_blocks_into_an_overload_and_bounds_every_wait() {
-    // A full block shows the overload at once.
-    let queued = if queue().others_fill_blocks { [0, 10, 20, 30] } else { [0, 0, 8, 18] };
-    assert_eq!([1, 2, 3, 4].map(|blocks| refusals(10, vec![(2, CAPACITY); blocks]).0), queued);
-    let (_, longest) = refusals(10, [(2, CAPACITY); 100]);
-    assert!(longest <= 10, "one waited {longest} blocks");
+fn the_door_closes_in_a_lasting_overload_and_bounds_every_wait() {
+    assert_eq!(refusals(10, [(2, CAPACITY); 4]).0, 0);
+    let (refused, longest) = refusals(10, [(2, CAPACITY); 100]);
+    assert!(refused > 800 && longest <= 40, "{refused} were queued, and one waited {longest} blocks");
 }
 
 #[test]
@@ -153,7 +144,7 @@ fn under_a_backlog_what_could_not_outlive_a_few_lean_blocks_is_refused() {
         queue.take(CAPACITY / 4);
     }
     let offer = |left: &Height| queue.insert(admitted(*left as u8, 5000 + left, queue.height() + left));
-    assert_eq!(Vec::from_iter((1..=10).rev().filter(offer)), [10, 9, 8, 7, 6, 5]);
+    assert_eq!(Vec::from_iter((1..=10).rev().chain([50]).filter(offer)), [50]);
     [1, 1, 1, 1, CAPACITY / 4].into_iter().for_each(|count| drop(queue.take(count)));
 }
 

@@ -80,7 +80,9 @@ fn what_is_held_back_takes_no_room_and_then_goes_first_in_its_order() {
     queue.queue.hold_back(Vec::from_iter(held.clone().map(|number| (queue.id(number), false))));
     let of_member_0 = queue.offered().into_iter().filter(|number| number % 256 == 0 || *number == 6000);
     assert_eq!(Vec::from_iter(of_member_0), [0, 256, 512, 768, 6000]);
-    assert!(queue.sent(1).into_iter().take(10 * CAPACITY).eq(0..10 * CAPACITY as u64));
+    let sent = queue.sent(1);
+    assert!(sent.iter().filter(|number| *number % 256 == 0).eq(&[0, 256, 512, 768]));
+    assert!((0..256).all(|number| sent.contains(&number)));
 }
 
 #[test]

@@ -21,8 +21,7 @@ const BATCHES: &[u8] = include_bytes!("../../../../../runtimes/dist/marrow-v2.1.
 
 const VALIDATORS: usize = 16;
 
-/// The transfers that fill a block. They are padded, so that it holds under half of what a node expects.
-/// A fast machine sees the same when slow ones size the blocks.
+/// The padded transfers that surely fit a block.
 const BLOCK: usize = 31;
 const PADDING: usize = 5000;
 
@@ -93,7 +92,7 @@ fn nothing_accepted_expires_in_a_long_threefold_overload() {
             clients.offer(cluster, 3 * BLOCK, &everyone).await;
         }
         let longest = clients.longest_wait(cluster).await;
-        assert!(longest <= 12, "a transfer waited {longest} blocks");
+        assert!(longest <= 40, "a transfer waited {longest} blocks");
         assert!(clients.taken.len() >= 60 * BLOCK, "only {} were taken", clients.taken.len());
     });
 }
@@ -114,24 +113,14 @@ fn nothing_accepted_expires_in_an_overload_of_60_validators() {
 
 /// All of it comes before any node has seen a backlog.
 #[test]
-fn nothing_accepted_expires_in_a_sudden_overload() {
-    accepted_of_a_sudden_overload();
-}
-
-#[test]
-#[should_panic(expected = "known issue: it was only queued")]
-fn known_issue_ten_blocks_of_a_burst_are_accepted() {
-    assert!(accepted_of_a_sudden_overload() >= 10 * BLOCK, "known issue: it was only queued");
-}
-
-fn accepted_of_a_sudden_overload() -> usize {
-    let mut clients = Clients::default();
+fn ten_blocks_of_a_burst_are_accepted_and_none_of_that_expires() {
     simulate_with(VALIDATORS, 10, async |cluster| {
+        let mut clients = Clients::default();
         clients.offer(cluster, 80 * BLOCK, &Vec::from_iter(0..VALIDATORS)).await;
         clients.longest_wait(cluster).await;
-        assert!(clients.taken.len() >= 2 * BLOCK && clients.ran(cluster) >= 45 * BLOCK);
+        assert!(clients.taken.len() >= 10 * BLOCK, "only {} were taken", clients.taken.len());
+        assert!(clients.ran(cluster) >= 45 * BLOCK);
     });
-    clients.taken.len()
 }
 
 /// A batch has the size of three transfers, and the weight of a dozen.
@@ -154,9 +143,9 @@ fn nothing_accepted_expires_in_a_sudden_flood_of_batches() {
     });
 }
 
-/// The block's weight would allow 20,000 calls, and the budget a quarter of that.
+/// A block holds 7,500 transfers. One node of four has reserved places for a few blocks of one member's.
 #[test]
-fn a_node_that_has_seen_no_block_since_its_start_accepts_by_its_pace() {
+fn a_node_that_has_seen_no_block_since_its_start_accepts_by_the_limit() {
     simulate_from(genesis_of(ACCOUNTS, 750_000_000, 1_000_000), Protocol::newest(), 4, 12, async |cluster| {
         cluster.traffic(2, &[0]).await;
         cluster.crash(0).await;
@@ -165,7 +154,7 @@ fn a_node_that_has_seen_no_block_since_its_start_accepts_by_its_pace() {
         let expires = cluster.height(0).unwrap() + 50;
         let flood = Vec::from_iter((0..40_000).map(|_| cluster.sign(expires, transfer("a0", "a1", 1))));
         let taken = cluster.node(0).submit(flood).await.into_iter().flatten().count();
-        assert!((4000..20_000).contains(&taken), "{taken} were taken");
+        assert!((3 * 7500..5 * 7500).contains(&taken), "{taken} were taken");
     });
 }
 

@@ -98,12 +98,12 @@ fn an_upgrade_runs_under_traffic_and_a_follower_keeps_up() {
 }
 
 #[test]
-fn an_overload_is_queued_and_what_is_accepted_runs_soon() {
+fn an_overload_is_queued_and_what_is_accepted_runs_in_time() {
     simulate(6, async |cluster| {
         let enactment = cluster.upgrade().await;
         cluster.reach(enactment - 3, ALL).await;
         let (mut taken, mut queued, mut refused) = (Vec::new(), Vec::new(), 0);
-        // Four times what the blocks hold.
+        // Many times what the blocks hold.
         for index in (0..400).map(|turn| turn % 4) {
             let height = cluster.height(index).unwrap();
             let batch: Vec<_> =
@@ -132,7 +132,8 @@ fn an_overload_is_queued_and_what_is_accepted_runs_soon() {
         let (last, history) = (cluster.height(0).unwrap(), cluster.node(0).history().unwrap());
         let counts: Vec<_> =
             (enactment..=last).map(|height| history.receipts(height).unwrap().unwrap().len()).collect();
-        assert!(counts.iter().all(|&count| count > 160), "{counts:?}");
+        let holds = cluster.node(0).serving().unwrap().limits().transfers() as usize;
+        assert!(counts.iter().all(|&count| count >= holds), "{counts:?}");
 
         cluster.reach(last + 51, ALL).await;
         let (node, chain_id) = (cluster.node(0), cluster.genesis.chain_id());
@@ -146,7 +147,7 @@ fn an_overload_is_queued_and_what_is_accepted_runs_soon() {
             status => panic!("{status:?}"),
         });
         let longest = waits.max().unwrap();
-        assert!(longest <= 12, "a transfer waited {longest} blocks");
+        assert!(longest <= 40, "a transfer waited {longest} blocks");
     });
 }
 
