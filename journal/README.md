@@ -119,6 +119,9 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 
 | File | Subject |
 |---|---|
+| [regions-on-one-machine.md](decisions/regions-on-one-machine.md) | A benchmark of 13 uneven validators that 0.8.0 fails, and the old pace beside the new |
+| [cost-of-the-fixes-of-wrong-answers.md](decisions/cost-of-the-fixes-of-wrong-answers.md) | The fixes of wrong answers beside 0.8.0 |
+| [cost-of-the-api.md](decisions/cost-of-the-api.md) | The HTTP server has no part worth a new design |
 | [cost-of-marks-and-schemas.md](decisions/cost-of-marks-and-schemas.md) | What marks, steady clocks and schemas cost the main job |
 | [bad-day.md](decisions/bad-day.md) | The bad day on 60 machines |
 | [cost-of-a-peer.md](decisions/cost-of-a-peer.md) | What each peer costs |

@@ -127,3 +127,13 @@ H was not profiled again after the cache was made smaller.
 
 **At 1 s blocks the chain carried about 2,000 of 3,300 calls a second,** with no fault and before any migration. The upgrade was still provisional, so every call also ran the inverse, and the return served as the migration.
 Finality p99 was 50 s, 118,995 payments stayed out, 340 accepted ones expired, and 12 blocks passed 333 ms. The expiries were not traced. I stopped the traffic at 13% of the return, which then finished. So no return ran on a bad day.
+
+## With tiles, one pass and a fixed limit
+
+**The question,** written before the run. [Thirteen validators on one machine](regions-on-one-machine.md) have fast cores, no capped disk and no 1,500-byte packets. They cannot answer these:
+
+- Does the default capacity fit a borrowed two-core host at half speed? Is that host above the minimum machine?
+- Do 60 uneven validators keep the budget and a p99 of 10 s without forecasts, and does a backlog fall evenly among 60 pools?
+- How long do the trial and H to F take for 20 million accounts, with the cursor bound by the slowest report?
+
+The smallest cluster that answers them is the target's: 60 two-core validators and a client, for one run to `marrow-v2`.
