@@ -7,16 +7,15 @@ import pytest
 from harness import attempt, stepwise
 from test_authoring import env, follow  # noqa: F401
 
-# One process follows the guide for all.
-pytestmark = pytest.mark.xdist_group("own-ledger")
-
 
 @pytest.fixture(scope="module")
 def folder(tmp_path_factory, env):  # noqa: F811
     """What the guide leaves behind."""
     folder = tmp_path_factory.mktemp("own")
+    # Two projects cannot build in one folder at once, and the other file's tests may run beside these.
+    own = env | {"CARGO_TARGET_DIR": env["CARGO_TARGET_DIR"] + "-own-ledger"}
     try:
-        (folder / "printed").write_text(follow("docs/upgrade/own-ledger.md", folder, env))
+        (folder / "printed").write_text(follow("docs/upgrade/own-ledger.md", folder, own))
     finally:
         attempt("devnet", "down", "--dir", folder / "net")
     return folder
