@@ -16,7 +16,7 @@ const BY_ANOTHER_CLOCK: &str = "Check that against a clock that did not reboot";
 pub async fn confirm_outage(home: &impl Premises, said: Option<Duration>) -> Result<()> {
     let is_plain = |guess: &TimeGuess| guess.is_evident() || guess.is_brief() && guess.disagreeing == 0;
     let is_heard = |guess: &TimeGuess| guess.is_shared() || said.is_none() && is_plain(guess);
-    let Some(guess) = await_guess(home, is_heard).await.filter(|guess| guess.last_block_ms > 0) else {
+    let Some(guess) = await_guess(home, is_heard).await?.filter(|guess| guess.last_block_ms > 0) else {
         return Ok(());
     };
     let outage = guess.outage().context(
@@ -57,21 +57,87 @@ pub async fn confirm_outage(home: &impl Premises, said: Option<Duration>) -> Res
     home.accept_time(now.time_ms)
 }
 
-/// The node's guess, once it `is_heard` or the others have had time to show their clocks.
-async fn await_guess(home: &impl Premises, is_heard: impl Fn(&TimeGuess) -> bool) -> Option<TimeGuess> {
+/// The node's guess, once it `is_heard` or the others have had time to show their clocks. It fails if the node cannot say.
+async fn await_guess(
+    home: &impl Premises,
+    is_heard: impl Fn(&TimeGuess) -> bool,
+) -> Result<Option<TimeGuess>> {
     let (start, mut first_answer) = (home.elapsed(), None);
     loop {
         match home.time_guess().await {
-            Ok(None) => return None,
+            Ok(None) => return Ok(None),
             Ok(Some(guess)) => {
                 let since = *first_answer.get_or_insert(home.elapsed());
                 if is_heard(&guess) || home.elapsed() > since + HEARING {
-                    return Some(guess);
+                    return Ok(Some(guess));
                 }
             }
-            Err(_) if home.elapsed() > start + PATIENCE => return None,
+            Err(error) if home.elapsed() > start + PATIENCE => {
+                return Err(error.context(
+                    "the node cannot say yet how long the chain has stood, so your word was not given. Vouch again once it \
+                     has its state",
+                ));
+            }
             Err(_) => {}
         }
         home.sleep(((home.elapsed() - start) / 4).clamp(Duration::from_millis(1), POLL)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Custody, Line};
+    use std::cell::Cell;
+    use stepwise_signer::{Mark, Refusal, WitnessError};
+
+    /// A running node that never gets its state.
+    struct Stateless(Cell<Duration>);
+
+    impl Premises for Stateless {
+        type Lock = ();
+
+        async fn time_guess(&self) -> Result<Option<TimeGuess>> {
+            bail!("the node has no state")
+        }
+        fn elapsed(&self) -> Duration {
+            self.0.get()
+        }
+        async fn sleep(&self, time: Duration) {
+            self.0.set(self.0.get() + time);
+        }
+        fn custody(&self) -> Result<Custody, WitnessError> {
+            unreachable!()
+        }
+        fn is_running(&self) -> Result<bool> {
+            unreachable!()
+        }
+        fn lock(&self) -> Result<()> {
+            unreachable!()
+        }
+        async fn refusal(&self, _: Option<Mark>) -> Result<Option<Refusal>> {
+            unreachable!()
+        }
+        async fn api(&self, _: Duration) -> Result<impl Line> {
+            Err::<stepwise_client::Client, _>(anyhow::anyhow!("it has none"))
+        }
+        async fn vouch_refusal(&self) -> Result<Option<String>> {
+            unreachable!()
+        }
+        fn accept_time(&self, _: u64) -> Result<()> {
+            unreachable!()
+        }
+        fn ask_operator(&self, _: &str) -> Result<Option<bool>> {
+            unreachable!()
+        }
+        async fn block_time(&self) -> Result<Duration> {
+            unreachable!()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_node_without_state_does_not_pass_for_one_that_knows_the_time() {
+        let refusal = confirm_outage(&Stateless(Cell::default()), Some(Duration::from_secs(3600))).await;
+        assert!(refusal.unwrap_err().to_string().contains("your word was not given"));
     }
 }
