@@ -9,6 +9,7 @@ use std::{ops::Range as Span, sync::Arc};
 
 use bytes::Bytes;
 use rayon::prelude::*;
+use smallvec::SmallVec;
 
 use crate::{
     Disk, Fault, Range, Result, Roots, Store, Tree,
@@ -17,10 +18,10 @@ use crate::{
         page::{self, Batch, Sorted},
     },
     store::{
-        record::{self, Location, tier},
+        record::{self, Location},
         segment::{self, Segments, Stream},
     },
-    trie::link::Heat,
+    trie::{Trie, link::Heat},
 };
 
 /// How much is collected before it is hashed, and before it is written.
@@ -173,13 +174,14 @@ impl Default for RootBuilder {
 
 /// Where finished records go.
 trait Sink {
-    fn add(&mut self, stream: Stream, record: Bytes) -> Result<Location>;
+    /// Takes a record that comes in parts.
+    fn add(&mut self, stream: Stream, parts: &[Bytes]) -> Result<Location>;
 }
 
 struct Discard;
 
 impl Sink for Discard {
-    fn add(&mut self, _: Stream, _: Bytes) -> Result<Location> {
+    fn add(&mut self, _: Stream, _: &[Bytes]) -> Result<Location> {
         Ok(Location::default())
     }
 }
@@ -195,7 +197,8 @@ struct Output {
 }
 
 impl Sink for Output {
-    fn add(&mut self, stream: Stream, record: Bytes) -> Result<Location> {
+    fn add(&mut self, stream: Stream, parts: &[Bytes]) -> Result<Location> {
+        let record = if let [whole] = parts { whole.clone() } else { parts.concat().into() };
         let files = self.segments.all.len();
         let location = self
             .segments
@@ -254,8 +257,26 @@ struct Subtree {
 
 enum Body {
     Written(Location),
+    /// The pages of a leaf, which may yet turn out to be part of a larger one.
+    Pages(SmallVec<[Bytes; 1]>),
     /// A branch's children. Whether it gets a record of its own depends on its parent.
     Open(Vec<(Summary, Location)>),
+}
+
+impl Subtree {
+    /// Gives it a record of its own, unless it has one.
+    fn write(&self, trie: Trie, sink: &mut impl Sink) -> Result<Location> {
+        let stream = Stream::of(trie.range, trie.tier(self.summary.totals), Heat::Cold, false);
+        match &self.body {
+            Body::Written(location) => Ok(*location),
+            Body::Pages(pages) => sink.add(stream, pages),
+            Body::Open(children) => sink.add(stream, &[record::branch(&self.summary.hash, children).into()]),
+        }
+    }
+
+    fn seal(self, trie: Trie, sink: &mut impl Sink) -> Result<(Summary, Location)> {
+        self.write(trie, sink).map(|location| (self.summary, location))
+    }
 }
 
 impl RangeBuilder {
@@ -300,8 +321,7 @@ impl RangeBuilder {
     fn append(&mut self, pages: Vec<Page>, sink: &mut impl Sink) -> Result<()> {
         for (seam, summary, page) in pages {
             self.close_deeper_than(seam, sink)?;
-            let location = sink.add(Stream::of(self.range, 0, Heat::Cold, false), page)?;
-            self.spine.push(Subtree { seam, summary, body: Body::Written(location) });
+            self.spine.push(Subtree { seam, summary, body: Body::Pages([page].into()) });
         }
         Ok(())
     }
@@ -364,16 +384,28 @@ impl RangeBuilder {
 
     /// Joins the siblings that are complete now that a shallower seam follows them.
     fn close_deeper_than(&mut self, seam: u16, sink: &mut impl Sink) -> Result<()> {
-        while let Some(right) = self.spine.pop_if(|right| right.seam > seam) {
-            let left = self.spine.pop().expect("the first subtree begins at the edge");
+        let trie = Trie::of(self.range, true);
+        while let Some(mut right) = self.spine.pop_if(|right| right.seam > seam) {
+            let mut left = self.spine.pop().expect("the first subtree begins at the edge");
             let (seam, summary) = (left.seam, Summary::parent(&left.summary, &right.summary));
+            if let (Body::Pages(pages), Body::Pages(more)) = (&mut left.body, &mut right.body)
+                && trie.fits_leaf(summary.totals)
+            {
+                pages.append(more);
+                self.spine.push(Subtree { summary, ..left });
+                continue;
+            }
+            // No earlier leaf can grow now, and leaves are written in key order.
+            for earlier in self.spine.iter_mut().filter(|it| matches!(it.body, Body::Pages(_))) {
+                earlier.body = Body::Written(earlier.write(trie, sink)?);
+            }
             let mut children = Vec::new();
             for side in [left, right] {
-                let shares_record = tier(self.range, side.summary.totals) == tier(self.range, summary.totals);
+                let shares_record = trie.tier(side.summary.totals) == trie.tier(summary.totals);
                 match side.body {
                     Body::Open(below) if shares_record && children.is_empty() => children = below,
                     Body::Open(below) if shares_record => children.extend(below),
-                    _ => children.push(self.seal(side, sink)?),
+                    _ => children.push(side.seal(trie, sink)?),
                 }
             }
             self.spine.push(Subtree { seam, summary, body: Body::Open(children) });
@@ -381,23 +413,9 @@ impl RangeBuilder {
         Ok(())
     }
 
-    fn seal(&self, subtree: Subtree, sink: &mut impl Sink) -> Result<(Summary, Location)> {
-        let location = match subtree.body {
-            Body::Written(location) => location,
-            Body::Open(children) => {
-                let record = record::branch(&subtree.summary.hash, &children);
-                sink.add(
-                    Stream::of(self.range, tier(self.range, subtree.summary.totals), Heat::Cold, false),
-                    record.into(),
-                )?
-            }
-        };
-        Ok((subtree.summary, location))
-    }
-
     fn finish(mut self, sink: &mut impl Sink) -> Result<Option<(Summary, Location)>> {
         self.flush(Some(EDGE), sink)?;
         self.close_deeper_than(EDGE, sink)?;
-        self.spine.pop().map(|top| self.seal(top, sink)).transpose()
+        self.spine.pop().map(|top| top.seal(Trie::of(self.range, true), sink)).transpose()
     }
 }

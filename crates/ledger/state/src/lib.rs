@@ -5,6 +5,7 @@
 //!
 //! - `format` holds the rules that decide a root. They are consensus rules.
 //! - `trie` reads and edits trees, and knows nothing of how they are committed.
+//! - `tile` holds the headers' leaves in memory, where payments change them in place.
 //! - `store` writes records to segment files and counts which bytes are still in use.
 //! - `builder` makes a trie from sorted items by a second algorithm, which checks the first.
 //!
@@ -30,6 +31,7 @@ mod format;
 mod proof;
 mod store;
 mod sync;
+mod tile;
 mod tree;
 mod trie;
 
@@ -50,6 +52,7 @@ pub use store::{
     spool::{Beside, Seal, Spool},
 };
 pub use sync::{Chunk, ChunkId, Held, ImportError, Importer, MAX_CHUNK_BYTES, Marks, Unpacked};
+pub use tile::resident::{header_memory_bytes, limit_header_memory};
 pub use tree::Tree;
 pub use trie::{
     difference::Difference,

@@ -12,7 +12,7 @@ use stepwise_types::Hash;
 
 use crate::{
     Fault, Range, Result, Roots, Tree,
-    format::{Summary, empty_root, halves, page},
+    format::{Prefix, Summary, empty_root, halves, page},
     trie::{
         Trie,
         branch::BranchWriter,
@@ -36,7 +36,7 @@ enum Shown {
 pub struct Exhibits {
     shown: Mutex<BTreeMap<Hash, Shown>>,
     /// For a prover: the subtrees of its own tree that may be shown next.
-    at_hand: Mutex<BTreeMap<Hash, (Range, Subtree)>>,
+    at_hand: Mutex<BTreeMap<Hash, (Trie, Subtree)>>,
 }
 
 /// A part of the prover's tree. A record holds several levels of the binary trie, which are hashed once when it is opened.
@@ -66,9 +66,10 @@ impl Tree {
     /// Runs `read` on a view of this tree, and gives a proof of all that it read. The view cannot be
     /// committed.
     pub fn prove<T>(&self, read: impl FnOnce(Tree) -> T) -> Result<(T, Proof)> {
-        let tops = Range::ALL.into_iter().filter_map(|range| Some((range, self.top(range).clone()?)));
+        let tops =
+            Range::ALL.into_iter().filter_map(|range| Some((self.trie(range), self.top(range).clone()?)));
         let at_hand =
-            Mutex::new(tops.map(|(range, top)| (top.summary.hash, (range, Subtree::Closed(top)))).collect());
+            Mutex::new(tops.map(|(trie, top)| (top.summary.hash, (trie, Subtree::Closed(top)))).collect());
         let exhibits = Arc::new(Exhibits { at_hand, ..Exhibits::default() });
         let result = read(exhibits.tree(self.roots())?);
         let shown = exhibits.shown.lock().values().cloned().collect();
@@ -99,7 +100,10 @@ impl Shown {
             Self::Page(page) => {
                 let mut batch = page::Batch::default();
                 batch.push_page(page, |_| true);
-                (!batch.is_empty()).then(|| batch.page(0..batch.len()).0)
+                let (first, _) = batch.iter().next()?;
+                let (prefix, totals) =
+                    (Prefix::spanning(first, batch.last_key()), batch.totals(0..batch.len()));
+                Some(Summary { prefix, totals, hash: page::hash(&batch.encode(0..batch.len())) })
             }
             Self::Branch(sides) => Some(Summary::parent(&sides[0], &sides[1])),
         }
@@ -112,7 +116,7 @@ impl Exhibits {
         for (top, root) in tops.iter_mut().zip(roots).filter(|(_, root)| *root != empty_root()) {
             *top = Some(self.link(self.show(&root)?.summary().ok_or(Fault::Unproven)?));
         }
-        Ok(Tree { tops, cursors: Default::default(), origin: Arc::default() })
+        Ok(Tree { tops, has_tiles: false, cursors: Default::default(), origin: Arc::default() })
     }
 
     fn link(self: &Arc<Self>, summary: Summary) -> Link {
@@ -136,17 +140,22 @@ impl Exhibits {
         if let Some(node) = shown.get(hash) {
             return Ok(node.clone());
         }
-        let (range, mut subtree) = self.at_hand.lock().remove(hash).ok_or(Fault::Unproven)?;
+        let (trie, mut subtree) = self.at_hand.lock().remove(hash).ok_or(Fault::Unproven)?;
         if let Subtree::Closed(link) = &subtree
-            && !Trie::cold(range).is_page(link)
+            && !trie.range.is_page(link.summary.totals)
         {
-            subtree = Subtree::over(&link.children(Heat::Hot)?);
+            let below = if trie.is_leaf(link) {
+                trie.pages_of(std::slice::from_ref(link))?.remove(0)
+            } else {
+                link.children(Heat::Hot)?
+            };
+            subtree = Subtree::over(&below);
         }
         let node = match subtree {
-            Subtree::Closed(link) => Shown::Page(link.page(Heat::Cold)?.to_vec()),
+            Subtree::Closed(link) => Shown::Page(link.leaf(trie)?.to_vec()),
             Subtree::Opened(_, sides) => {
                 let summaries = sides.each_ref().map(|side| side.summary().clone());
-                self.at_hand.lock().extend(sides.map(|side| (side.summary().hash, (range, side))));
+                self.at_hand.lock().extend(sides.map(|side| (side.summary().hash, (trie, side))));
                 Shown::Branch(Box::new(summaries))
             }
         };

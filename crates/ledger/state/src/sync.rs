@@ -70,12 +70,28 @@ fn mark(page: &Link) -> [u8; 4] {
 
 /// The pages that a tree has under a chunk's prefix.
 #[derive(Default)]
-pub struct Held(Vec<Link>);
+pub struct Held {
+    pages: Vec<Link>,
+    /// The leaves, by their first page and with their count of pages. One that has not changed stays on the disk.
+    leaves: BTreeMap<usize, (usize, Link)>,
+}
 
 impl Held {
     /// What to tell a peer, unless there are no pages.
     pub fn marks(&self) -> Option<Marks> {
-        (!self.0.is_empty()).then(|| Marks(self.0.iter().map(mark).collect()))
+        (!self.pages.is_empty()).then(|| Marks(self.pages.iter().map(mark).collect()))
+    }
+
+    /// A page, or the whole leaf that it begins if the `coming` ones are the rest of that. Those are then passed.
+    fn take(&self, index: u16, coming: &mut &[Page]) -> Option<Link> {
+        if let Some((count, leaf)) = self.leaves.get(&index.into())
+            && let Some((rest, later)) = coming.split_at_checked(count - 1)
+            && rest.iter().zip(index + 1..).all(|(page, next)| *page == Page::Held(next))
+        {
+            *coming = later;
+            return Some(leaf.clone());
+        }
+        self.pages.get(usize::from(index)).cloned()
     }
 }
 
@@ -119,16 +135,16 @@ fn subtree(range: Range, items: &[u8]) -> Result<Link, ImportError> {
         }
     }
     // Chunks are hashed side by side already, and the shared threads may be waiting for a checkpoint's writes.
-    let (trie, mut spans) = (Trie::cold(range), Vec::new());
+    let (trie, mut spans) = (Trie::of(range, true), Vec::new());
     trie.split(&batch, 0..batch.len(), &mut spans);
-    trie.join(&Vec::from_iter(trie.pages(&batch, &spans, |_, _| None)))?.ok_or(ImportError::False)
+    trie.join(&Vec::from_iter(trie.leaves(&batch, &spans, |_, _| None)))?.ok_or(ImportError::False)
 }
 
-fn changed_subtree(range: Range, pages: &[Page], held: &Held) -> Result<(Link, u64), ImportError> {
+fn changed_subtree(range: Range, mut pages: &[Page], held: &Held) -> Result<(Link, u64), ImportError> {
     let (mut pieces, mut bytes, mut sent_bytes) = (Vec::<Link>::new(), 0, 0);
-    for page in pages {
+    while let Some(page) = pages.split_off_first() {
         let piece = match page {
-            Page::Held(index) => held.0.get(usize::from(*index)).cloned().ok_or(ImportError::False)?,
+            Page::Held(index) => held.take(*index, &mut pages).ok_or(ImportError::False)?,
             Page::Sent(items) => subtree(range, items).inspect(|it| sent_bytes += it.summary.totals.bytes)?,
         };
         bytes += piece.summary.totals.bytes;
@@ -138,7 +154,7 @@ fn changed_subtree(range: Range, pages: &[Page], held: &Held) -> Result<(Link, u
         }
         pieces.push(piece);
     }
-    Ok((Trie::cold(range).join(&pieces)?.ok_or(ImportError::False)?, sent_bytes))
+    Ok((Trie::of(range, true).join(&pieces)?.ok_or(ImportError::False)?, sent_bytes))
 }
 
 /// Why a chunk was not taken. The importer is unchanged.
@@ -160,19 +176,20 @@ impl Tree {
 
     /// The same, leaving out the pages that the importer holds.
     pub fn chunk_without(&self, id: &ChunkId, marks: &Marks) -> Result<Option<Chunk>> {
-        let trie = Trie::cold(id.range);
+        let trie = self.trie(id.range);
         let Some(subtree) = trie.subtree(self.top(id.range), &id.prefix)? else { return Ok(None) };
-        if !trie.is_page(&subtree) && subtree.summary.totals.bytes > ITEMS_BYTES {
+        if !trie.is_leaf(&subtree) && subtree.summary.totals.bytes > ITEMS_BYTES {
             let mut parts = Vec::new();
             outline(trie, &subtree.children(trie.heat)?, &mut parts)?;
             return Ok(Some(Chunk(Content::Outline(parts))));
         }
-        let mut walk = Walk::new(id.range, Some(subtree), &[]);
+        let mut walk = Walk::new(trie, Some(subtree), &[]);
         if !marks.0.is_empty() {
-            return Ok(Some(Chunk(Content::Changes(changes(walk, marks)?))));
+            let pages = trie.pages_of(&walk.leaves()?)?.concat();
+            return Ok(Some(Chunk(Content::Changes(changes(Walk::over(trie, &pages), marks)?))));
         }
         let mut batch = Batch::default();
-        while let Some(page) = walk.next_page()? {
+        while let Some(page) = walk.next_leaf()? {
             batch.push_page(page, |_| true);
         }
         Ok(Some(Chunk(Content::Items(batch.encode(0..batch.len())))))
@@ -180,24 +197,30 @@ impl Tree {
 
     /// The pages under a chunk's prefix. There are none if far more lies there than one chunk can hold.
     pub fn held(&self, id: &ChunkId) -> Result<Held> {
-        let subtree = Trie::cold(id.range).subtree(self.top(id.range), &id.prefix)?;
+        let trie = self.trie(id.range);
+        let subtree = trie.subtree(self.top(id.range), &id.prefix)?;
         let subtree = subtree.filter(|subtree| subtree.summary.totals.bytes <= 2 * ITEMS_BYTES);
-        let mut walk = Walk::new(id.range, subtree, &[]);
-        let pages = std::iter::from_fn(|| walk.next_subtree(0).transpose());
-        pages.take(MAX_MARKS).collect::<Result<_>>().map(Held)
+        let (leaves, mut held) = (Walk::new(trie, subtree, &[]).leaves()?, Held::default());
+        for (pages, leaf) in trie.pages_of(&leaves)?.into_iter().zip(leaves) {
+            if held.pages.len() + pages.len() > MAX_MARKS {
+                break;
+            }
+            held.leaves.insert(held.pages.len(), (pages.len(), leaf));
+            held.pages.extend(pages);
+        }
+        Ok(held)
     }
 }
 
-/// Reads only the pages that it sends.
+/// The pages of a walk, less the bytes of those that are marked.
 fn changes(mut walk: Walk, marks: &Marks) -> Result<Vec<Page>> {
     let positions: BTreeMap<_, _> = marks.0.iter().zip(0..MAX_MARKS as u16).collect();
     let mut pages = Vec::new();
     loop {
-        while walk.descend()? {}
         if let Some(&position) = walk.peek().and_then(|page| positions.get(&mark(page))) {
             walk.skip();
             pages.push(Page::Held(position));
-        } else if let Some(page) = walk.next_page()? {
+        } else if let Some(page) = walk.next_leaf()? {
             pages.push(Page::Sent(page.to_vec()));
         } else {
             return Ok(pages);
@@ -338,7 +361,7 @@ impl Importer {
         if subtree.summary.hash != hash {
             return Err(ImportError::False);
         }
-        self.graft(id, Some(subtree))?;
+        self.graft(id, self.tree.trie(id.range).take_from(Trie::of(id.range, true), subtree)?)?;
         self.received_bytes += bytes;
         Ok(())
     }
@@ -349,7 +372,7 @@ impl Importer {
         if !is_ordered || summarize(parts).is_none_or(|whole| whole.hash != hash) {
             return Err(ImportError::False);
         }
-        let trie = Trie::cold(id.range);
+        let trie = self.tree.trie(id.range);
         let (mut kept, mut differing) = (Vec::new(), Vec::new());
         for part in parts {
             let local = trie.subtree(self.tree.top(id.range), &part.prefix)?;
@@ -372,7 +395,7 @@ impl Importer {
 
     fn graft(&mut self, id: &ChunkId, subtree: Option<Link>) -> Result<()> {
         let graft = Graft { prefix: id.prefix.clone(), subtree };
-        let top = Trie::cold(id.range).splice(self.tree.top(id.range).as_slice(), &[graft])?;
+        let top = self.tree.trie(id.range).splice(self.tree.top(id.range).as_slice(), &[graft])?;
         self.tree = self.tree.with_top(id.range, top)?;
         Ok(())
     }

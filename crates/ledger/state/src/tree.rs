@@ -28,6 +28,8 @@ const CHECK_BYTES: u64 = 4 << 20;
 #[derive(Clone)]
 pub struct Tree {
     pub(crate) tops: [Option<Link>; Range::ALL.len()],
+    /// Whether the headers' leaves are [tiles](crate::tile). In a store of formats 1 to 4 they are pages.
+    pub(crate) has_tiles: bool,
     /// Where each [`Round`](crate::trie::tidy::Round) of the cleaner goes on.
     pub(crate) cursors: [Cursor; 2],
     /// What the store's latest commit asks of the cleaner. It also tells whose tree this is.
@@ -52,7 +54,7 @@ impl Tree {
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, E>,
     ) -> Result<(), E> {
         let mut walk = self.walk(range, from);
-        while let Some(page) = walk.next_page()? {
+        while let Some(page) = walk.next_leaf()? {
             let mut reader = Reader::new(page);
             while let Some((key, value)) = reader.next_item() {
                 if key >= from && !visit(key, value)? {
@@ -99,8 +101,8 @@ impl Tree {
             parts.par_bridge().try_for_each(|part| {
                 let part = part?;
                 let bytes = part.summary.totals.bytes;
-                let mut pages = Walk::new(range, Some(part), &[]);
-                while pages.next_page()?.is_some() {}
+                let mut pages = Walk::new(self.trie(range), Some(part), &[]);
+                while pages.next_leaf()?.is_some() {}
                 progress(bytes);
                 Ok(())
             })
@@ -132,14 +134,14 @@ impl Tree {
         if prefix.len() > MAX_KEY_BYTES {
             return Ok(Totals::default());
         }
-        let subtree = Trie::cold(range).subtree(self.top(range), &Prefix::of_bytes(prefix))?;
+        let subtree = self.trie(range).subtree(self.top(range), &Prefix::of_bytes(prefix))?;
         Ok(subtree.map(|link| link.summary.totals).unwrap_or_default())
     }
 
     /// The size of the items from the key `from` on. It reads one page.
     pub fn totals_from(&self, range: Range, from: &[u8]) -> Result<Totals> {
         let (mut walk, mut totals) = (self.walk(range, from), Totals::default());
-        let Some(mut first_page) = walk.next_page()?.map(Reader::new) else { return Ok(totals) };
+        let Some(mut first_page) = walk.next_leaf()?.map(Reader::new) else { return Ok(totals) };
         while let Some((key, value)) = first_page.next_item() {
             if key >= from {
                 totals = totals + Totals { items: 1, bytes: (key.len() + value.len()) as u64 };
@@ -167,7 +169,7 @@ impl Tree {
                 start.into_iter().for_each(|start| add(start, totals));
                 walk.skip();
             } else if !walk.descend()?
-                && let Some(mut page) = walk.next_page()?.map(Reader::new)
+                && let Some(mut page) = walk.next_leaf()?.map(Reader::new)
             {
                 while let Some((key, value)) = page.next_item() {
                     key.get(..length).into_iter().for_each(|start| {
@@ -191,6 +193,7 @@ impl Tree {
     pub fn with_range_of(&self, range: Range, other: &Self) -> Self {
         let mut fork = self.clone();
         fork.tops[range as usize].clone_from(other.top(range));
+        fork.has_tiles = if range == Range::Headers { other.has_tiles } else { self.has_tiles };
         fork
     }
 
@@ -205,18 +208,23 @@ impl Tree {
         Some(tree)
     }
 
+    /// For bulk work in one range.
+    pub(crate) fn trie(&self, range: Range) -> Trie {
+        Trie::of(range, self.has_tiles)
+    }
+
     pub(crate) fn top(&self, range: Range) -> &Option<Link> {
         &self.tops[range as usize]
     }
 
     pub(crate) fn with_top(&self, range: Range, top: Option<Link>) -> Result<Self> {
         let mut fork = self.clone();
-        fork.tops[range as usize] = top.map(Link::into_root).transpose()?;
+        fork.tops[range as usize] = top.map(|top| top.into_root(self.trie(range))).transpose()?;
         Ok(fork)
     }
 
     pub(crate) fn walk(&self, range: Range, from: &[u8]) -> Walk {
-        Walk::new(range, self.top(range).clone(), from)
+        Walk::new(self.trie(range), self.top(range).clone(), from)
     }
 }
 

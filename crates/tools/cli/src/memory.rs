@@ -1,6 +1,7 @@
 //! The memory allocator and the threads' stacks.
 
 use std::{fs, io, thread, time::Duration};
+use stepwise_state::{header_memory_bytes, limit_header_memory};
 use stepwise_vm::limits::THREAD_STACK_BYTES;
 
 // A sweep allocates on every core at once, and frees on others.
@@ -16,6 +17,9 @@ const AMPLE_BYTES: u64 = 1536 << 20;
 /// How often it looks.
 const LOOK_PAUSE: Duration = Duration::from_millis(100);
 
+/// Once in so many looks it sets how much memory the headers may take.
+const HEADER_LOOKS: u64 = 10;
+
 /// Stops the allocator from returning memory to the system. By default it does so between two blocks,
 /// and each block then pays for the page faults again, which are slow on virtual machines.
 pub fn keep_freed_memory() {
@@ -23,15 +27,23 @@ pub fn keep_freed_memory() {
 }
 
 /// From now on, returns what is freed while memory is short. Otherwise the peaks of the pool, the blocks and the
-/// connections would add up.
+/// connections would add up. The accounts' headers give way too.
 pub fn return_when_short() -> io::Result<()> {
     let watch = || {
-        loop {
+        for look in 0_u64.. {
+            if look.is_multiple_of(HEADER_LOOKS) {
+                room_bytes().inspect(|room| limit_header_memory(header_share(header_memory_bytes(), *room)));
+            }
             adapt(figure("/proc/self/status", "RssAnon:").unwrap_or(0), room_bytes);
             thread::sleep(LOOK_PAUSE);
         }
     };
     thread::Builder::new().name("memory".to_owned()).spawn(watch).map(drop)
+}
+
+/// Headers may take two fifths of what nothing else needs. The rest is for the page cache, and for the heap's peaks.
+fn header_share(held_bytes: u64, room_bytes: u64) -> u64 {
+    (held_bytes + room_bytes) / 5 * 2
 }
 
 fn adapt(own_bytes: u64, room_bytes: impl FnOnce() -> Option<u64>) {

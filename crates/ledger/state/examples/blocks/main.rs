@@ -3,7 +3,7 @@
 //! ```text
 //! cargo run --release -p stepwise-state --example blocks -- build FOLDER ACCOUNTS
 //! cargo run --release -p stepwise-state --example blocks -- run FOLDER BLOCKS SWEEP_ITEMS [PAUSE_SECONDS]
-//! cargo run --release -p stepwise-state --example blocks -- headers FOLDER BLOCKS HEADERS zipf|uniform
+//! cargo run --release -p stepwise-state --example blocks -- headers FOLDER BLOCKS HEADERS zipf|uniform resident|cold|evicted
 //! ```
 //!
 //! `run` does BLOCKS blocks of traffic, then traffic and a sweep of SWEEP_ITEMS items a block until
@@ -41,13 +41,13 @@ fn main() -> Result<()> {
         ["run", folder, blocks, sweep_items, pause] => {
             run(folder, blocks.parse()?, sweep_items.parse()?, Duration::from_secs(pause.parse()?))
         }
-        ["headers", folder, blocks, count, spread] => {
-            headers::run(folder, blocks.parse()?, count.parse()?, spread)
+        ["headers", folder, blocks, count, spread, memory] => {
+            headers::run(folder, blocks.parse()?, count.parse()?, spread, memory)
         }
         _ => {
             bail!(
                 "usage: blocks build FOLDER ACCOUNTS | blocks run FOLDER BLOCKS SWEEP_ITEMS [PAUSE_SECONDS] \
-                 | blocks headers FOLDER BLOCKS HEADERS zipf|uniform"
+                 | blocks headers FOLDER BLOCKS HEADERS zipf|uniform resident|cold|evicted"
             )
         }
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use stepwise_types::Hash;
 
-use super::{ChangeRef, MAX_KEY_BYTES, Prefix, Range, Summary, Totals, hashes, prefix::shared_bytes, varint};
+use super::{ChangeRef, MAX_KEY_BYTES, Prefix, Range, Totals, hashes, prefix::shared_bytes, varint};
 
 const PAGE_TAG: u8 = 0;
 
@@ -48,19 +48,20 @@ impl<'a> Reader<'a> {
         Some((key, value))
     }
 
-    /// Passes the items below `wanted` in a checked page, without putting their keys together, and gives
+    /// Passes the items below `wanted` in a checked page or tile, without putting their keys together, and gives
     /// their bytes. No item that was read may be as high as `wanted`.
     pub fn skip_below(&mut self, wanted: &[u8]) -> &'a [u8] {
         let (start, mut rest) = (self.rest, self.rest);
         // How many bytes the last key shares with `wanted`.
         let mut matched = shared_bytes(&self.key[..self.key_bytes], wanted);
-        while let Some((shared, added, _)) = take_item(&mut rest).filter(|(shared, ..)| *shared >= matched) {
-            if shared == matched {
-                let common = shared_bytes(added, &wanted[matched..]);
-                if added.get(common) >= wanted.get(matched + common) {
+        while let Some((shared, added, _)) = take_item(&mut rest) {
+            // A tile's next page spells its first key out, whatever that shares with the last.
+            if shared <= matched {
+                let common = shared_bytes(added, &wanted[shared..]);
+                if added.get(common) >= wanted.get(shared + common) {
                     break;
                 }
-                matched += common;
+                matched = shared + common;
             }
             self.rest = rest;
         }
@@ -98,7 +99,7 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// The value of `wanted` in a checked page.
+/// The value of `wanted` in a checked page or tile.
 pub fn find<'a>(page: &'a [u8], wanted: &[u8]) -> Option<&'a [u8]> {
     let mut reader = Reader::new(page);
     reader.skip_below(wanted);
@@ -340,13 +341,6 @@ impl Batch {
         let mut page = Vec::with_capacity(self.totals(span.clone()).bytes as usize + 5 * span.len());
         self.encode_into(span, &mut page);
         page
-    }
-
-    /// Encodes and hashes a run of one or more items.
-    pub fn page(&self, span: Span<usize>) -> (Summary, Vec<u8>) {
-        let prefix = Prefix::spanning(self.key(span.start), self.key(span.end - 1));
-        let page = self.encode(span.clone());
-        (Summary { prefix, totals: self.totals(span), hash: hash(&page) }, page)
     }
 
     #[inline]

@@ -117,6 +117,12 @@ impl Prefix {
         &self.lowest
     }
 
+    /// How many bits of the keys' own bytes it fixes.
+    #[inline]
+    pub fn key_bits(&self) -> u32 {
+        (self.bits - self.bits.div_ceil(BITS_PER_BYTE)).into()
+    }
+
     /// The lowest key above all that this prefix covers, if there is one.
     pub fn end(&self) -> Option<Vec<u8>> {
         let (mut key, whole) = (self.lowest.to_vec(), usize::from(self.bits / BITS_PER_BYTE));

@@ -12,21 +12,23 @@ use super::{
     recent::Recent,
     record::{Address, Record},
 };
+use crate::tile::resident::Resident;
 
 /// How many records a set holds.
 const WAYS: usize = 5;
 
 /// For each size of branch record: the longest, the number of sets, and the most bytes in a set.
-const TABLES: [(u32, usize, usize); 2] = [(2 << 10, 64 << 10, 10 << 10), (24 << 10, 2 << 10, 32 << 10)];
+const TABLES: [(u32, usize, usize); 2] = [(5 << 10, 64 << 10, 10 << 10), (24 << 10, 2 << 10, 32 << 10)];
 
 /// A branch is first asked for this much, which holds its reference count and its rows.
 const FIRST_BYTES: usize = 280;
 
-/// A cache of at most 704 MiB of branches, beside the pages. It allocates only as it fills.
+/// A cache of at most 704 MiB of branches, beside the pages and the tiles. It allocates only as it fills.
 #[derive(Default)]
 pub struct Cache {
     tables: [OnceLock<Box<[Set]>>; TABLES.len()],
     pages: Recent,
+    tiles: Resident,
     is_off: bool,
 }
 
@@ -49,6 +51,12 @@ impl Cache {
     #[inline]
     pub fn pages(&self) -> Option<&Recent> {
         (!self.is_off).then_some(&self.pages)
+    }
+
+    /// The tiles.
+    #[inline]
+    pub fn tiles(&self) -> Option<&Resident> {
+        (!self.is_off).then_some(&self.tiles)
     }
 
     /// A branch, if it is held.

@@ -16,7 +16,9 @@ use stepwise_types::{Hash, encode};
 
 /// The file for the latest commit that may not be durable.
 const LATEST: &str = "manifest.latest";
-const MAGIC: &[u8] = b"stepwise-latest-v1";
+
+/// What it starts with, for a commit without tiles and for one with them.
+const MAGIC: [&[u8]; 2] = [b"stepwise-latest-v1", b"stepwise-latest-v2"];
 
 /// Some bytes of a segment, and their CRC-32.
 pub type Run = (Location, u32);
@@ -184,13 +186,14 @@ impl Store {
     pub(super) fn publish_commit(&self) -> Result<()> {
         let (manifest, mut unsynced) =
             (self.shared.latest.read().manifest.clone(), self.shared.unsynced.lock());
+        let magic = MAGIC[usize::from(manifest.has_tiles)];
         let follows = unsynced.saved.iter().map(|(hash, _)| *hash).collect();
         let body = encode(&Latest { follows, runs: unsynced.runs_of(&manifest).collect(), manifest });
         let file = mem::take(&mut unsynced.latest).map_or_else(|| self.shared.disk.create(LATEST), Ok)?;
         unsynced.latest = Some(file.clone());
         let removable = unsynced.take_removable();
         drop(unsynced);
-        file.write_at(0, &[MAGIC, &encode(&(&body, Hash::of(&body)))].concat())?;
+        file.write_at(0, &[magic, &encode(&(&body, Hash::of(&body)))].concat())?;
         self.remove_segments(removable)
     }
 
@@ -228,9 +231,12 @@ fn whole_after(
     is_writer: bool,
 ) -> Option<(Manifest, Vec<Arc<dyn DiskFile>>)> {
     let bytes = disk.read(LATEST).ok()?;
-    let (body, hash) = <(Vec<u8>, Hash)>::deserialize(&mut bytes.strip_prefix(MAGIC)?).ok()?;
+    let has_tiles = bytes.starts_with(MAGIC[1]);
+    let (body, hash) =
+        <(Vec<u8>, Hash)>::deserialize(&mut bytes.strip_prefix(MAGIC[usize::from(has_tiles)])?).ok()?;
     let Latest { follows, manifest, runs } =
         borsh::from_slice(&body).ok().filter(|_| Hash::of(&body) == hash)?;
+    let manifest = Manifest { has_tiles, ..manifest };
     follows.contains(&outline(durable).0).then_some(())?;
     // A later commit may have removed a segment that has no run here, since an earlier checkpoint synced it.
     open_segments(disk, &manifest, false).ok()?;

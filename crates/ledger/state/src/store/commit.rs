@@ -13,7 +13,7 @@ use super::{
     cache::prefetch,
     files::Files,
     manifest::Manifest,
-    record::{Address, Location, USUAL_BYTES, tier},
+    record::{Address, Location, USUAL_BYTES},
     segment::{self, Segments, Stream},
     space::Cleaning,
     spool::Pinned,
@@ -21,6 +21,7 @@ use super::{
 };
 use crate::{
     Fault, Range, Result, Tree,
+    tile::resident::Resident,
     trie::{
         Trie,
         link::{Link, Node, Slot},
@@ -99,8 +100,10 @@ impl Store {
                 .filter(|(_, segment)| segment.has_only_branches)
                 .map(|(&number, _)| number)
                 .collect(),
+            has_tiles: tree.has_tiles,
         };
 
+        self.shared.cache.tiles().map(Resident::trim);
         let files = segments.files(&self.shared.cache);
         settle(plan, tree, &manifest, &files);
         let mut cleanable = manifest.clone();
@@ -129,9 +132,9 @@ impl Store {
             let mover = Mover::new(Round::Pages, |number| !segments.all.contains_key(&number));
             for (range, top) in Range::ALL.into_iter().zip(&mut written.tops) {
                 if let Some(top) = top
-                    && let Some(moved) = mover.evacuate(Trie::cold(range), top)?
+                    && let Some(moved) = mover.evacuate(tree.trie(range), top)?
                 {
-                    *top = moved.into_root()?;
+                    *top = moved.into_root(tree.trie(range))?;
                 }
             }
             changes = self.tally(segments, &written)?;
@@ -159,7 +162,13 @@ impl Store {
         let latest = self.shared.latest.read().tree.clone();
         let tally = Tally::new(segments.all.keys().copied(), &self.shared.cache);
         for range in Range::ALL {
-            tally.compare(range, latest.top(range).as_slice(), tree.top(range).as_slice())?;
+            let [(was, old), (trie, new)] =
+                [&latest, tree].map(|it| (it.trie(range), it.top(range).as_slice()));
+            if was.leaf_bytes == trie.leaf_bytes {
+                tally.compare(trie, old, new)?;
+            } else {
+                tally.compare(was, old, &[]).and_then(|()| tally.compare(trie, &[], new))?;
+            }
         }
         Ok(tally.finish())
     }
@@ -174,12 +183,16 @@ impl Store {
         let mut unwritten = Unwritten::new();
         for range in Range::ALL {
             if let Some(top) = tree.top(range) {
-                list_unwritten(range, top_slot(top), 0, &mut unwritten);
+                list_unwritten(tree.trie(range), top_slot(top), 0, &mut unwritten);
             }
         }
         let mut plan = Vec::with_capacity(unwritten.values().flatten().map(Vec::len).sum());
         let (mut bulk, mut page_bytes) = (Vec::new(), 0);
         for (stream, lists) in unwritten {
+            // The branches above tiles are few and die fast, so a file of the usual size would be mostly waste.
+            let is_over_tiles = tree.has_tiles
+                && matches!(stream, Stream::Branches(Range::Headers) | Stream::Deltas(Range::Headers));
+            let full_size = if is_over_tiles { full_size / 2 } else { full_size };
             for (size, slot) in lists.into_iter().flatten() {
                 let location =
                     segments.reserve(&*self.shared.disk, stream, size as usize, full_size, || {
@@ -213,14 +226,14 @@ impl Store {
 }
 
 /// Adds a node and those under it to `out` if they are still in memory, children first.
-fn list_unwritten(range: Range, slot: &Arc<Slot>, depth: usize, out: &mut Unwritten) {
+fn list_unwritten(trie: Trie, slot: &Arc<Slot>, depth: usize, out: &mut Unwritten) {
     match &*slot.node() {
         Node::Stored(_) | Node::Exhibit(_) => return,
         Node::Page(_) => {}
         Node::Branch(_, branch) if depth < PARALLEL_DEPTH => {
             let lists = Vec::from_iter(branch.slots()).into_par_iter().map(|child| {
                 let mut list = Unwritten::new();
-                list_unwritten(range, child, depth + 1, &mut list);
+                list_unwritten(trie, child, depth + 1, &mut list);
                 list
             });
             for (stream, lists) in lists.collect::<Vec<_>>().into_iter().flatten() {
@@ -229,10 +242,10 @@ fn list_unwritten(range: Range, slot: &Arc<Slot>, depth: usize, out: &mut Unwrit
         }
         Node::Branch(_, branch) => {
             branch.slots().for_each(|child| prefetch(&**child));
-            branch.slots().for_each(|child| list_unwritten(range, child, depth + 1, out));
+            branch.slots().for_each(|child| list_unwritten(trie, child, depth + 1, out));
         }
     }
-    let stream = Stream::of(range, tier(range, slot.totals), slot.heat, slot.base.is_some());
+    let stream = Stream::of(trie.range, trie.tier(slot.totals), slot.heat, slot.base.is_some());
     let lists = out.entry(stream).or_default();
     match lists.last_mut() {
         Some(list) => list.push((slot.size, slot.clone())),

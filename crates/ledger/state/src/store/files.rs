@@ -11,7 +11,10 @@ use super::{
     segment::file_name,
     spool::Seal,
 };
-use crate::{DiskFile, Fault, Result, format::page, trie::link::Heat};
+use crate::{
+    DiskFile, Fault, Result,
+    trie::{Trie, link::Heat},
+};
 
 /// A sweep frees memory in pieces of this size.
 const WINDOW_BYTES: u32 = 4 << 20;
@@ -185,8 +188,9 @@ fn checked_delta(address: Address, hash: &Hash, delta: &[u8], base: &[u8]) -> Re
     })
 }
 
-/// The page that `patch` makes of the bytes that were read from `location`, if they are intact.
-pub fn checked_page<'a>(
+/// The leaf that `patch` makes of the bytes that were read from `location`, if they are intact.
+pub fn checked_leaf<'a>(
+    trie: Trie,
     location: Location,
     patch: &[u8],
     hash: &Hash,
@@ -194,7 +198,7 @@ pub fn checked_page<'a>(
 ) -> Result<Cow<'a, [u8]>> {
     check_base(location, patch, base)?;
     let page = patched(location, patch, base)?;
-    matches(location, page::hash(&page) == *hash).map(|()| page)
+    matches(location, trie.hash_leaves(&[&page]) == [*hash]).map(|()| page)
 }
 
 /// Checks that the bytes that were read from `location` are those that `patch` was made for.
@@ -202,9 +206,12 @@ pub fn check_base(location: Location, patch: &[u8], base: &[u8]) -> Result<()> {
     matches(location, patch::fits(patch, base))
 }
 
-/// Checks several pages, given each one's location and hash.
-pub fn check_hashes<'a>(pages: impl Iterator<Item = (Location, &'a Hash, &'a [u8])> + Clone) -> Result<()> {
-    let hashes = page::hash_all(&Vec::from_iter(pages.clone().map(|(.., page)| page)));
+/// Checks several leaves, given each one's location and hash.
+pub fn check_hashes<'a>(
+    trie: Trie,
+    pages: impl Iterator<Item = (Location, &'a Hash, &'a [u8])> + Clone,
+) -> Result<()> {
+    let hashes = trie.hash_leaves(&Vec::from_iter(pages.clone().map(|(.., page)| page)));
     pages.zip(hashes).try_for_each(|((location, wanted, _), hash)| matches(location, *wanted == hash))
 }
 
@@ -222,7 +229,8 @@ pub fn patch_into(location: Location, patch: &[u8], base: &[u8], out: &mut Vec<u
     patch::apply(patch, base, out).ok_or_else(|| damaged(location, "does not fit its patch"))
 }
 
-fn matches(location: Location, is_intact: bool) -> Result<()> {
+/// Fails unless the record at `location` is intact.
+pub fn matches(location: Location, is_intact: bool) -> Result<()> {
     is_intact.then_some(()).ok_or_else(|| damaged(location, "does not match its hash"))
 }
 

@@ -20,9 +20,12 @@ use crate::{Disk, Fault, Range, Result, format::Summary, trie::tidy::Cursor};
 /// The name of the file.
 pub const NAME: &str = "manifest";
 const MAGIC: &[u8] = b"stepwise-state";
-const VERSION: u16 = 4;
+const VERSION: u16 = 5;
 
-/// The format of a store without cells. It lacks their top record, so that 0.6.0 can open it.
+/// The format of a store without tiles.
+const WITHOUT_TILES: u16 = 4;
+
+/// That of one without cells either. It lacks their top record.
 const WITHOUT_CELLS: u16 = 3;
 
 type Top = Option<(Summary, Location)>;
@@ -46,9 +49,17 @@ pub struct Manifest {
     pub branch_cursor: Cursor,
     /// The segments that are known to hold no pages.
     pub branch_segments: BTreeSet<u32>,
+    /// Whether the headers' leaves are tiles. The format's number says that.
+    #[borsh(skip)]
+    pub has_tiles: bool,
 }
 
 impl Manifest {
+    /// That of a new store.
+    pub fn empty() -> Self {
+        Self { has_tiles: true, ..Self::default() }
+    }
+
     /// Makes this the latest commit, atomically and durably.
     pub fn save(&self, disk: &dyn Disk) -> Result<()> {
         Ok(disk.replace(NAME, &self.bytes()?)?)
@@ -56,8 +67,9 @@ impl Manifest {
 
     /// What its file holds.
     pub fn bytes(&self) -> Result<Vec<u8>> {
-        let (mut version, mut body) = (VERSION, stepwise_types::encode(self));
-        if self.tops[Range::Cells as usize].is_none() {
+        let (mut version, mut body) =
+            (if self.has_tiles { VERSION } else { WITHOUT_TILES }, stepwise_types::encode(self));
+        if !self.has_tiles && self.tops[Range::Cells as usize].is_none() {
             version = WITHOUT_CELLS;
             body.remove(first_tops_bytes(&body)?);
         }
@@ -87,7 +99,8 @@ impl Manifest {
             ),
             // Format 2 has no deltas.
             2 | WITHOUT_CELLS => without_cells(body),
-            VERSION => parse(body),
+            WITHOUT_TILES => parse(body),
+            VERSION => parse(body).map(|manifest| Self { has_tiles: true, ..manifest }),
             other => {
                 let message =
                     format!("the store has format {other}, and this program reads formats up to {VERSION}");

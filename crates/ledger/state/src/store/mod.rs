@@ -18,6 +18,7 @@ pub mod segment;
 pub mod space;
 pub mod spool;
 mod tally;
+mod tiling;
 mod warming;
 
 use std::{
@@ -33,6 +34,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::{
     Builder, Disk, DiskLock, Fault, Range, Result, Tree,
     format::Summary,
+    tile::resident::Resident,
     trie::link::{Heat, Link, Node, Stored},
 };
 use cache::Cache;
@@ -89,12 +91,19 @@ impl Store {
     /// Makes a store with an empty tree and an empty note. It refuses to replace another.
     pub fn create(disk: Arc<dyn Disk>) -> Result<Self> {
         let lock = claim_new(&*disk)?;
-        Manifest::default().save(&*disk)?;
+        Manifest::empty().save(&*disk)?;
         Self::recover(disk, lock)
     }
 
-    /// Opens a store as its only writer, and drops whatever a crash left after the latest commit.
+    /// Opens a store as its only writer, and drops whatever a crash left after the latest commit. One of an
+    /// earlier format gets [tiles](Self::has_tiles), if there is room.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
+        let store = Self::open_unchanged(disk)?;
+        store.take_up_tiles().map(|()| store)
+    }
+
+    /// The same, but a store of an earlier format stays in that.
+    pub fn open_unchanged(disk: Arc<dyn Disk>) -> Result<Self> {
         let lock = disk.lock()?;
         Self::recover(disk, lock)
     }
@@ -136,6 +145,7 @@ impl Store {
         let files = segments.files(&cache);
         let tree = Tree {
             tops: stored_tops(manifest.tops.clone(), &files),
+            has_tiles: manifest.has_tiles,
             cursors: [manifest.page_cursor.clone(), manifest.branch_cursor.clone()],
             origin: Arc::new(RwLock::new(Cleaning::after(&manifest, 0))),
         };
@@ -207,6 +217,16 @@ impl Store {
         self.shared.latest.read().manifest.segments.values().map(|usage| u64::from(usage.live)).sum()
     }
 
+    /// The memory that its headers take.
+    pub fn header_memory_bytes(&self) -> u64 {
+        self.shared.cache.tiles().map_or(0, Resident::trim)
+    }
+
+    /// Sets how much that may be, in place of [the process's limit](crate::limit_header_memory).
+    pub fn limit_header_memory(&self, bytes: u64) {
+        self.shared.cache.tiles().inspect(|tiles| tiles.limit(bytes));
+    }
+
     /// Reads every record of the latest commit from disk and checks it, and checks the counts of
     /// live bytes against a full walk.
     pub fn audit(&self) -> Result<()> {
@@ -214,7 +234,7 @@ impl Store {
         let tree = Tree { tops: stored_tops(manifest.tops, &files.uncached()), ..tree };
         let tally = Tally::new(manifest.segments.keys().copied(), &self.shared.cache);
         for range in Range::ALL {
-            tally.compare(range, &[], tree.top(range).as_slice())?;
+            tally.compare(tree.trie(range), &[], tree.top(range).as_slice())?;
         }
         if tally.finish() != Some(manifest.segments.values().map(|usage| usage.live.into()).collect()) {
             return Err(commit::miscounted());
@@ -228,7 +248,11 @@ impl Store {
         built: Segments,
         tops: [Option<(Summary, Location)>; Range::ALL.len()],
     ) -> Result<Tree> {
-        let tree = Tree { tops: stored_tops(tops, &built.files(&self.shared.cache)), ..self.empty() };
+        let tree = Tree {
+            tops: stored_tops(tops, &built.files(&self.shared.cache)),
+            has_tiles: true,
+            ..self.empty()
+        };
         self.write(|segments| {
             segments.all.extend(built.all);
             Ok(tree)

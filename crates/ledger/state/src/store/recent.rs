@@ -1,4 +1,4 @@
-//! The checked records of the pages that payments have used lately.
+//! The checked records of the pages that calls have used lately. Headers are in [tiles](crate::tile) instead.
 //!
 //! A block reads each of its pages for the calls and again for the edit, and later blocks need few of them.
 //! So they are copied end to end into rings, where the newest overwrite the oldest. That allocates and frees nothing,
@@ -12,31 +12,25 @@ use super::{
 };
 use crate::Range;
 
-/// The rings for each size of page.
 const RINGS: usize = 64;
 
 /// An entry's key starts with its account's, which has this length.
 const ACCOUNT_KEY_BYTES: usize = 32;
 
-/// The rings for one size of page.
-struct Size {
-    longest: u32,
-    /// The bytes of a ring at first, and at most.
-    bytes: [usize; 2],
-    /// A ring has a bucket for so many of its bytes.
-    bucket_bytes: usize,
-    /// The rings grow until they hold the pages of so many blocks.
-    blocks: usize,
-}
+/// A longer record is not held.
+const LONGEST: u32 = 24 << 10;
 
-/// That is 128 MiB at first, and 1.5 GiB at most. Later blocks come back to many headers, and to few entries.
-const SIZES: [Size; 2] = [
-    Size { longest: 2 << 10, bytes: [1 << 20, 16 << 20], bucket_bytes: 2 << 10, blocks: 16 },
-    Size { longest: 24 << 10, bytes: [1 << 20, 8 << 20], bucket_bytes: 16 << 10, blocks: 2 },
-];
+/// The bytes of a ring at first, and at most. That is 64 MiB in all, and 512 MiB.
+const RING_BYTES: [usize; 2] = [1 << 20, 8 << 20];
+
+/// A ring has a bucket for so many of its bytes.
+const BUCKET_BYTES: usize = 8 << 10;
+
+/// The rings grow until they hold the pages of so many blocks.
+const BLOCKS: usize = 2;
 
 /// Pages by their location. It allocates only as it fills.
-pub struct Recent([[Shared; RINGS]; SIZES.len()]);
+pub struct Recent([Shared; RINGS]);
 
 #[repr(align(128))]
 struct Shared(Mutex<Ring>);
@@ -59,7 +53,7 @@ struct Bucket([(u64, u64); 4]);
 
 impl Default for Recent {
     fn default() -> Self {
-        Self(SIZES.map(|size| std::array::from_fn(|_| Shared(Mutex::new(Ring::of(&size, size.bytes[0]))))))
+        Self(std::array::from_fn(|_| Shared(Mutex::new(Ring::of(RING_BYTES[0])))))
     }
 }
 
@@ -67,18 +61,12 @@ impl Recent {
     /// The ring for a record whose page's keys start as `key` does, unless it is very long.
     #[inline]
     pub fn ring(&self, key: &[u8], location: Location) -> Option<&Mutex<Ring>> {
-        let size = SIZES.iter().position(|size| location.size <= size.longest)?;
-        Some(&self.0[size][usize::from(*key.first().unwrap_or(&0)) * RINGS / 256].0)
+        (location.size <= LONGEST).then(|| &self.0[usize::from(*key.first().unwrap_or(&0)) * RINGS / 256].0)
     }
 
     /// Makes room for blocks that change as many pages as these sorted `keys` do, in a range with so many `bytes`. Rings
     /// that grow start empty, so they grow by half at least.
     pub fn fit<'k>(&self, range: Range, keys: impl Iterator<Item = &'k [u8]>, bytes: u64) {
-        let Some((size, rings)) =
-            SIZES.iter().zip(&self.0).find(|(it, _)| range.page_bytes() <= it.longest.into())
-        else {
-            return;
-        };
         // An account's entries lie side by side, and a fold changes all of them.
         let mut last = None;
         let is_apart = |key: &&'k [u8]| {
@@ -87,25 +75,24 @@ impl Recent {
         };
         let changes = keys.filter(is_apart).count();
         // Pages are about three quarters full.
-        let wanted =
-            (changes * size.blocks * range.page_bytes() as usize / 4 * 3).min(2 * bytes as usize) / RINGS;
-        for mut ring in rings.iter().map(|ring| ring.0.lock()) {
-            if ring.capacity < size.bytes[1] && wanted > ring.capacity / 2 * 3 {
-                let capacity = wanted.min(size.bytes[1]);
-                *ring = Ring { bytes: Vec::with_capacity(capacity), ..Ring::of(size, capacity) };
+        let wanted = (changes * BLOCKS * range.page_bytes() as usize / 4 * 3).min(2 * bytes as usize) / RINGS;
+        for mut ring in self.0.iter().map(|ring| ring.0.lock()) {
+            if ring.capacity < RING_BYTES[1] && wanted > ring.capacity / 2 * 3 {
+                let capacity = wanted.min(RING_BYTES[1]);
+                *ring = Ring { bytes: Vec::with_capacity(capacity), ..Ring::of(capacity) };
             }
         }
     }
 }
 
 impl Ring {
-    fn of(size: &Size, capacity: usize) -> Self {
+    fn of(capacity: usize) -> Self {
         Self {
             bytes: Vec::new(),
             capacity,
             written: 0,
             buckets: Vec::new(),
-            bucket_count: capacity / size.bucket_bytes,
+            bucket_count: capacity / BUCKET_BYTES,
         }
     }
 
@@ -163,7 +150,7 @@ mod tests {
             let recent = Recent::default();
             let keys = Vec::from_iter((0..40_000).map(|at| (at / entries_each).to_be_bytes().repeat(10)));
             recent.fit(Range::Entries, keys.iter().map(Vec::as_slice), 1 << 30);
-            recent.0[1][0].0.lock().capacity > SIZES[1].bytes[0]
+            recent.0[0].0.lock().capacity > RING_BYTES[0]
         };
         assert_eq!([grows(1), grows(16)], [true, false]);
     }
@@ -171,19 +158,19 @@ mod tests {
     #[test]
     fn large_blocks_make_the_rings_grow_up_to_their_bound() {
         let recent = Recent::default();
-        let location = |at: u32| Location { segment: 1, offset: at * 1000, size: 1000 };
+        let location = |at: u32| Location { segment: 1, offset: at * 8000, size: 8000 };
         let holds_first = |count| {
             let mut ring = recent.ring(&[], location(0)).unwrap().lock();
-            (0..count).for_each(|at| ring.insert(location(at), &[7; 1000]));
+            (0..count).for_each(|at| ring.insert(location(at), &[7; 8000]));
             (0..10).any(|at| ring.get(location(at)).is_some())
         };
-        assert!(!holds_first(2000));
-        recent.fit(Range::Headers, keys(20_000), 1 << 20);
-        assert!(!holds_first(2000), "a small state needs no more");
-        recent.fit(Range::Headers, keys(20_000), 1 << 30);
-        assert!(holds_first(2000));
-        recent.fit(Range::Headers, keys(1 << 20), 1 << 40);
-        assert!(holds_first(8000) && !holds_first(17_000));
+        assert!(!holds_first(250));
+        recent.fit(Range::Cells, keys(40_000), 1 << 20);
+        assert!(!holds_first(250), "a small state needs no more");
+        recent.fit(Range::Cells, keys(40_000), 1 << 30);
+        assert!(holds_first(250));
+        recent.fit(Range::Cells, keys(1 << 20), 1 << 40);
+        assert!(holds_first(500) && !holds_first(1100));
     }
 
     #[test]

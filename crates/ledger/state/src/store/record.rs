@@ -1,9 +1,9 @@
 //! Records: the pieces of a trie as they are on disk. Nothing here affects a root.
 //!
-//! A page's record is the page, and its hash checks it. A branch record stands for about four
+//! A leaf's record is its page or pages, and its hash checks it. A branch record stands for about four
 //! levels of the binary trie. It lists the summary and location of each subtree below those levels,
 //! and ends with a checksum, since no Merkle hash covers locations. If the top bit of a location is
-//! set, it is that of a page's base, and a [patch](super::patch) follows with its LEB128 length. If the next bit is
+//! set, it is that of a leaf's base, and a [patch](super::patch) follows with its LEB128 length. If the next bit is
 //! set, it is that of a branch's [delta](super::delta), and the location of its base follows.
 
 use std::{ops::Range as Span, sync::Arc};
@@ -11,9 +11,12 @@ use std::{ops::Range as Span, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_types::Hash;
 
-use crate::format::{
-    Levels, Prefix, Range, Side, Summary, Totals, bit_at, first_difference,
-    varint::{self, take_array},
+use crate::{
+    format::{
+        Levels, Prefix, Side, Summary, Totals, bit_at, first_difference,
+        varint::{self, take_array},
+    },
+    trie::Trie,
 };
 
 /// The length of a location in a branch record.
@@ -67,19 +70,6 @@ impl Address {
     pub fn locations(self) -> impl Iterator<Item = Location> {
         std::iter::once(self.location).chain(self.base)
     }
-}
-
-/// The most that a branch of the tier below `tier` holds, or a page.
-pub fn floor(range: Range, tier: u32) -> u64 {
-    range.page_bytes() << (4 * (tier - 1))
-}
-
-/// The size class of a subtree: 0 for a page, then one more for each factor of sixteen.
-///
-/// A branch shares its parent's record exactly when they are in the same tier. Counting from the
-/// bottom keeps the many lowest records full, whatever the depth of the trie.
-pub fn tier(range: Range, totals: Totals) -> u32 {
-    if range.is_page(totals) { 0 } else { ((totals.bytes - 1) / range.page_bytes()).ilog2() / 4 + 1 }
 }
 
 impl Location {
@@ -299,7 +289,7 @@ pub fn child_at(body: &[u8], start: usize) -> Option<Encoded<'_>> {
 
 /// Hashes the levels above the children in `body`, which is a record without its checksum. It gives `None`
 /// unless those levels are all in one tier, with the children below it, as they must be in a record.
-pub fn summarize(range: Range, body: &[u8], levels: &mut Levels) -> Option<Summary> {
+pub fn summarize(trie: Trie, body: &[u8], levels: &mut Levels) -> Option<Summary> {
     // The subtrees that wait for a sibling, each with the bit in which it first differs from the one before.
     let mut stack = Vec::<(u16, Side)>::with_capacity(USUAL_CHILDREN);
     levels.clear();
@@ -321,7 +311,7 @@ pub fn summarize(range: Range, body: &[u8], levels: &mut Levels) -> Option<Summa
     }
     let (_, top) = stack.pop()?;
     levels.hash_all();
-    let floor = floor(range, Some(tier(range, top.totals)).filter(|tier| *tier > 0)?);
+    let floor = trie.floor(Some(trie.tier(top.totals)).filter(|tier| *tier > 0)?);
     levels.summary(&top).filter(|_| largest_child <= floor && floor < smallest_branch)
 }
 

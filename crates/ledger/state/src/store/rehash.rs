@@ -4,11 +4,11 @@
 
 use stepwise_types::Hash;
 
-use super::{
-    index::{self, CHILD, Index},
-    record,
+use super::index::{self, CHILD, Index};
+use crate::{
+    format::{Parents, Summary, Totals},
+    trie::Trie,
 };
-use crate::format::{Parents, Range, Summary, Totals};
 
 /// The forks that wait for their hashes.
 #[derive(Default)]
@@ -37,24 +37,25 @@ impl Rehash {
             while at & CHILD == 0 {
                 let (sides, goes_right) = (index.sides(at), position > at.into());
                 if beside.is_none() {
-                    let [left, right] = [index.summary(sides[0]), index.summary(sides[1])];
-                    if self.forks.len() == depth {
-                        self.forks.push(Default::default());
-                    }
-                    self.forks[depth][Parents::blocks(left.len() + right.len())].push(Fork {
-                        record: record as u32,
-                        sides: [
-                            (left.start as u32, left.len() as u8),
-                            (right.start as u32, right.len() as u8),
-                        ],
-                        end: index.summary(at).end as u32,
-                    });
+                    let sides =
+                        sides.map(|side| index.summary(side)).map(|it| (it.start as u32, it.len() as u8));
+                    self.add_fork(record, depth, sides, index.summary(at).end as u32);
                 }
                 // The child before has added the forks that the two share.
                 beside = beside.filter(|other| (*other > at.into()) == goes_right);
                 (at, depth) = (sides[usize::from(goes_right)], depth + 1);
             }
         }
+    }
+
+    /// Adds one fork of a record or a tile, given the start and length of each side's summary, and where its hash is to end.
+    #[inline(always)]
+    pub fn add_fork(&mut self, record: usize, depth: usize, sides: [(u32, u8); 2], end: u32) {
+        if self.forks.len() == depth {
+            self.forks.push(Default::default());
+        }
+        let blocks = Parents::blocks(usize::from(sides[0].1) + usize::from(sides[1].1));
+        self.forks[depth][blocks].push(Fork { record: record as u32, sides, end });
     }
 
     /// Hashes all that was added, from the deepest forks up, and starts anew.
@@ -86,9 +87,9 @@ pub fn hash(bytes: &[u8]) -> Hash {
 
 /// Works out the sizes of the forks above the `changed` children, and gives the branch's own. It gives none if the
 /// children no longer belong in one record of this `tier`.
-pub fn resize(bytes: &mut [u8], range: Range, tier: u32, changed: &[usize]) -> Option<Totals> {
+pub fn resize(bytes: &mut [u8], trie: Trie, tier: u32, changed: &[usize]) -> Option<Totals> {
     let top = Index::of(bytes).top;
-    resize_side(bytes, record::floor(range, tier), top, changed).filter(|it| record::tier(range, *it) == tier)
+    resize_side(bytes, trie.floor(tier), top, changed).filter(|it| trie.tier(*it) == tier)
 }
 
 /// No child may have more bytes than `floor`, and every fork must.

@@ -7,7 +7,7 @@ use crate::Result;
 const MOVED_BYTES: u64 = 32 << 20;
 
 /// The cleaner's copies take up to three quarters of what is free. The rest must let a node start again, which takes 64 MiB.
-const LEAST_FREE_BYTES: u64 = 384 << 20;
+pub(super) const LEAST_FREE_BYTES: u64 = 384 << 20;
 
 impl Store {
     /// The space left on the device.

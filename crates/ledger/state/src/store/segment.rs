@@ -33,7 +33,7 @@ pub enum Stream {
 }
 
 impl Stream {
-    /// The stream for a record of some [tier](super::record::tier). The small system range has just one.
+    /// The stream for a record of some [tier](crate::trie::Trie::tier). The small system range has just one.
     pub fn of(range: Range, tier: u32, heat: Heat, is_delta: bool) -> Self {
         match (tier, heat) {
             _ if range == Range::System => Self::HotPages(range),

@@ -369,6 +369,11 @@ impl Register {
         known
     }
 
+    /// Whether no spool has made or borrowed a segment that the store still has to deal with.
+    pub fn is_empty(&self) -> bool {
+        self.known().is_empty()
+    }
+
     /// Adds the spooled segments to those of a commit, as far as they are synced.
     pub fn offer_to(&self, segments: &mut Segments) -> Pinned {
         let mut known = self.known();

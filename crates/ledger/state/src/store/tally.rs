@@ -10,12 +10,13 @@ use rayon::prelude::*;
 use super::{
     cache::{Cache, prefetch},
     index::Index,
-    record::{self, Address, Location, tier},
+    record::{self, Address, Location},
 };
 use crate::{
-    Range, Result,
+    Result,
     format::Prefix,
     trie::{
+        Trie,
         branch::Branch,
         link::{Heat, Link, Node, Place, Slot},
     },
@@ -66,7 +67,7 @@ impl<'a> Tally<'a> {
     }
 
     /// Counts the records under `old`, which must all be on disk, as dead and those under `new` as live, unless under both.
-    pub fn compare<'b>(&self, range: Range, mut old: &'b [Link], mut new: &'b [Link]) -> Result<()> {
+    pub fn compare<'b>(&self, trie: Trie, mut old: &'b [Link], mut new: &'b [Link]) -> Result<()> {
         let (mut large, mut replaced, mut lowest) = (Vec::new(), Vec::new(), [Vec::new(), Vec::new()]);
         new.iter().filter_map(Link::slot).for_each(|slot| prefetch(&**slot));
         loop {
@@ -84,42 +85,42 @@ impl<'a> Tally<'a> {
                     links.iter().take_while(|link| widest.prefix.contains(&link.summary.prefix)).count();
                 links.split_off(..inside).expect("counted within the slice")
             });
-            if tier(range, widest.totals) >= PARALLEL_TIER {
+            if trie.tier(widest.totals) >= PARALLEL_TIER {
                 large.push((widest, sides));
                 continue;
             }
             let known = replaced.len();
             if let [[old], [new]] = sides
                 && let Some(slot) = new.slot().filter(|slot| slot.replaces == old.address())
-                && list_replaced(range, slot, &mut replaced)
+                && list_replaced(trie, slot, &mut replaced)
             {
                 continue;
             }
             replaced.truncate(known);
-            if sides.iter().copied().flatten().all(|link| tier(range, link.summary.totals) <= 1) {
+            if sides.iter().copied().flatten().all(|link| trie.tier(link.summary.totals) <= 1) {
                 lowest.iter_mut().zip(sides).for_each(|(lowest, side)| lowest.extend(side));
             } else {
-                self.open(range, &widest.prefix, sides)?;
+                self.open(trie, &widest.prefix, sides)?;
             }
         }
         self.count_replaced(&replaced);
-        lowest.iter().zip(SIGNS).try_for_each(|(links, sign)| self.count_lowest(range, links, sign))?;
+        lowest.iter().zip(SIGNS).try_for_each(|(links, sign)| self.count_lowest(trie, links, sign))?;
         if large.is_empty() {
             return Ok(());
         }
-        large.into_par_iter().try_for_each(|(widest, sides)| self.open(range, &widest.prefix, sides))
+        large.into_par_iter().try_for_each(|(widest, sides)| self.open(trie, &widest.prefix, sides))
     }
 
     /// Counts the records that have the widest prefix here, and compares what is below them. A
     /// record's descendants all have narrower prefixes, so the other side cannot share these two.
-    fn open(&self, range: Range, widest: &Prefix, mut sides: [&[Link]; 2]) -> Result<()> {
+    fn open(&self, trie: Trie, widest: &Prefix, mut sides: [&[Link]; 2]) -> Result<()> {
         let mut branches = [None, None];
         for ((side, branch), sign) in sides.iter_mut().zip(&mut branches).zip(SIGNS) {
             if let [link] = *side
                 && link.summary.prefix.contains(widest)
             {
                 *side = &[];
-                if !range.is_page(link.summary.totals) {
+                if !trie.fits_leaf(link.summary.totals) {
                     *branch = Some(link.branch(Heat::Cold)?).inspect(|it| it.expect(usize::MAX));
                     link.address().filter(|_| sign < 0).map(|address| self.cache.remove(address));
                 }
@@ -129,17 +130,17 @@ impl<'a> Tally<'a> {
         let children = different_children(&branches);
         let [old, new] =
             [0, 1].map(|side| if branches[side].is_some() { &children[side] } else { sides[side] });
-        self.compare(range, old, new)
+        self.compare(trie, old, new)
     }
 
     /// Counts all records of some pages and branches of pages. A page that both trees have cancels out.
-    fn count_lowest(&self, range: Range, links: &[&Link], sign: i64) -> Result<()> {
+    fn count_lowest(&self, trie: Trie, links: &[&Link], sign: i64) -> Result<()> {
         let (mut counter, mut cached, mut unread) = (self.counter(), Vec::new(), Vec::new());
         for link in links {
             counter.add_node(link, sign);
             link.address().filter(|_| sign < 0).inspect(|address| self.cache.expect(*address));
         }
-        for link in links.iter().filter(|link| !range.is_page(link.summary.totals)) {
+        for link in links.iter().filter(|link| !trie.fits_leaf(link.summary.totals)) {
             let Place::Stored(stored) = &link.place else {
                 let branch = link.branch(Heat::Cold)?;
                 link.address().filter(|_| sign < 0).map(|address| self.cache.remove(address));
@@ -227,14 +228,14 @@ fn different_children(branches: &[Option<Branch>; 2]) -> [Vec<Link>; 2] {
 }
 
 /// Lists what a node and those under it replace, and says whether that is all that differs.
-fn list_replaced(range: Range, slot: &Slot, out: &mut Vec<Replaced>) -> bool {
+fn list_replaced(trie: Trie, slot: &Slot, out: &mut Vec<Replaced>) -> bool {
     let Some(old) = slot.replaces else { return false };
-    out.push(Replaced { old, is_page: range.is_page(slot.totals), base: slot.base });
+    out.push(Replaced { old, is_page: trie.fits_leaf(slot.totals), base: slot.base });
     match &*slot.node() {
         Node::Page(_) => true,
         Node::Branch(_, branch) => {
             branch.slots().for_each(|slot| prefetch(&**slot));
-            branch.slots().all(|slot| list_replaced(range, slot, out))
+            branch.slots().all(|slot| list_replaced(trie, slot, out))
         }
         Node::Stored(_) | Node::Exhibit(_) => false,
     }

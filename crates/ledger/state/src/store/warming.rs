@@ -8,7 +8,10 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use super::{Store, segment::file_name};
 use crate::{
     Range, Result,
-    trie::link::{Heat, Link},
+    trie::{
+        Trie,
+        link::{Heat, Link},
+    },
 };
 
 /// About this many pages are looked up. That misses hardly any file of a state that fits in memory.
@@ -28,7 +31,13 @@ impl Store {
         };
         let mut hits = BTreeMap::new();
         if let Some(top) = tree.top(Range::Headers) {
-            sample(top, 0, top.summary.totals.bytes.div_ceil(SAMPLES).max(1), &mut hits)?;
+            sample(
+                tree.trie(Range::Headers),
+                top,
+                0,
+                top.summary.totals.bytes.div_ceil(SAMPLES).max(1),
+                &mut hits,
+            )?;
         }
         let size = |number| segments.get(&number).map_or(0, |usage| u64::from(usage.size)).max(1);
         let mut files = Vec::from_iter(hits);
@@ -38,17 +47,17 @@ impl Store {
 }
 
 /// Counts, by segment, the pages under `link` that hold a multiple of `stride`, if its bytes start at `start`.
-fn sample(link: &Link, mut start: u64, stride: u64, hits: &mut BTreeMap<u32, u64>) -> Result<()> {
+fn sample(trie: Trie, link: &Link, mut start: u64, stride: u64, hits: &mut BTreeMap<u32, u64>) -> Result<()> {
     let totals = link.summary.totals;
     if start.next_multiple_of(stride) >= start + totals.bytes {
         return Ok(());
     }
-    if Range::Headers.is_page(totals) {
+    if trie.fits_leaf(totals) {
         link.location().inspect(|location| *hits.entry(location.segment).or_default() += 1);
         return Ok(());
     }
     for child in link.children(Heat::Cold)? {
-        sample(&child, start, stride, hits)?;
+        sample(trie, &child, start, stride, hits)?;
         start += child.summary.totals.bytes;
     }
     Ok(())

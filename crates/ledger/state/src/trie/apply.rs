@@ -31,10 +31,10 @@ const CHECKED_CHANGES: usize = 4096;
 /// reader of the parent then reads them again. The few above are needed by every read, and are copied.
 const TAKEN_TIER: u32 = 2;
 
-/// A page and any changes, or a branch and changes under its prefix.
-struct Edit<'a> {
-    link: Link,
-    changes: &'a [ChangeRef<'a>],
+/// A leaf and any changes, or a branch and changes under its prefix.
+pub struct Edit<'a> {
+    pub link: Link,
+    pub changes: &'a [ChangeRef<'a>],
 }
 
 /// A branch whose changes all go to its children.
@@ -49,17 +49,17 @@ struct Opened {
 impl Tree {
     /// A fork with `changes` made. Their keys must be sorted and distinct.
     pub fn apply(&self, range: Range, changes: Vec<Change>) -> Result<Self> {
-        self.apply_owned(Trie::hot(range), changes)
+        self.apply_owned(self.trie(range).hot(), changes)
     }
 
     /// The same as [`Self::apply`], for changes that need no allocation each.
     pub fn apply_borrowed(&self, range: Range, changes: &[ChangeRef]) -> Result<Self> {
-        self.apply_by(Trie::hot(range), changes)
+        self.apply_by(self.trie(range).hot(), changes)
     }
 
     /// The same as [`Self::apply`], for items that no block is likely to touch soon.
     pub fn apply_bulk(&self, range: Range, changes: Vec<Change>) -> Result<Self> {
-        self.apply_owned(Trie::cold(range), changes)
+        self.apply_owned(self.trie(range), changes)
     }
 
     fn apply_owned(&self, trie: Trie, changes: Vec<Change>) -> Result<Self> {
@@ -78,8 +78,12 @@ impl Tree {
         )?;
         let (range, mut pieces) = (trie.range, Vec::new());
         trie.edit(self.top(range).as_slice(), changes, &mut pieces)?;
-        let is_busy =
-            |top: &&Link| trie.heat == Heat::Hot && changes.len() > CHECKED_CHANGES && !trie.is_page(top);
+        let is_busy = |top: &&Link| {
+            range != Range::Headers
+                && trie.heat == Heat::Hot
+                && changes.len() > CHECKED_CHANGES
+                && !trie.is_leaf(top)
+        };
         if let Some(top) = self.top(range).as_ref().filter(is_busy)
             && let Some(pages) = top.branch(trie.heat)?.files().and_then(|files| files.cache().pages())
         {
@@ -104,7 +108,7 @@ impl Trie {
                 self.paginate(&batch, 0..batch.len(), pieces);
             }
             [link]
-                if self.is_page(link) || [first, last].iter().all(|key| link.summary.prefix.covers(key)) =>
+                if self.is_leaf(link) || [first, last].iter().all(|key| link.summary.prefix.covers(key)) =>
             {
                 let mut result = [None];
                 self.edit_all(&[Edit { link: link.clone(), changes }], &mut result)?;
@@ -124,9 +128,10 @@ impl Trie {
                 rayon::join(|| self.edit_all(edits.0, results.0), || self.edit_all(edits.1, results.1));
             return left.and(right);
         }
-        let (pages, branches): (Vec<_>, _) = (0..edits.len()).partition(|at| self.is_page(&edits[*at].link));
+        let (pages, branches): (Vec<_>, _) = (0..edits.len()).partition(|at| self.is_leaf(&edits[*at].link));
         if !pages.is_empty() {
-            Desk::with(|desk| self.edit_pages(edits, &pages, results, desk))?;
+            let edit = if self.range == Range::Headers { Self::edit_tiles } else { Self::edit_pages };
+            Desk::with(|desk| edit(self, edits, &pages, results, desk))?;
         }
         if !branches.is_empty() {
             self.edit_branches(edits, &branches, results)?;
@@ -228,7 +233,7 @@ impl Trie {
         let Desk { fetched, made, patch, .. } = desk;
         let values = indexes.iter().filter_map(|at| edits[*at].changes[0].1);
         values.for_each(prefetch);
-        fetched.fetch(&Vec::from_iter(indexes.iter().map(|at| &edits[*at].link)), true)?;
+        fetched.fetch(self, &Vec::from_iter(indexes.iter().map(|at| &edits[*at].link)), true)?;
         made.clear();
         let mut unhashed = Vec::with_capacity(indexes.len());
         for (at, &index) in indexes.iter().enumerate() {
@@ -237,7 +242,7 @@ impl Trie {
             let stored = link.stored().zip(fetched.record(at)).filter(|_| self.heat == Heat::Hot);
             // A page that the sweep has just made stays beside its neighbours.
             let is_swept = stored.is_none() && link.slot().is_some_and(|slot| slot.heat == Heat::Cold);
-            let trie = if is_swept { Self::cold(self.range) } else { self };
+            let trie = if is_swept { self.cold() } else { self };
             made.extend_from_slice(page);
             let extent = if page::overwrite(&mut made[start..], changes) {
                 Some((link.summary.prefix.clone(), link.summary.totals))

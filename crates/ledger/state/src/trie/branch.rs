@@ -10,11 +10,12 @@ use smallvec::SmallVec;
 use stepwise_types::Hash;
 
 use super::{
+    Trie,
     desk::Desk,
     link::{Heat, Link, Node, Place, Slot, Stored},
 };
 use crate::{
-    format::{Range, Summary},
+    format::Summary,
     store::{
         cache::prefetch,
         delta,
@@ -298,8 +299,8 @@ impl BranchWriter {
     }
 
     /// The branch of the children so far, which must belong in one record.
-    pub fn summarize(self, range: Range) -> (Summary, Branch) {
-        let summary = Desk::with(|desk| record::summarize(range, &self.record, &mut desk.levels));
+    pub fn summarize(self, trie: Trie) -> (Summary, Branch) {
+        let summary = Desk::with(|desk| record::summarize(trie, &self.record, &mut desk.levels));
         let summary = summary.expect("they belong in one record");
         let branch = self.finish(&summary.hash);
         (summary, branch)

@@ -1,6 +1,6 @@
 //! Reading many items in a row, with few reads and with their pages checked side by side.
 
-use super::{Trie, totals};
+use super::totals;
 use crate::{Batch, Range, Result, Tree, format::page::Reader};
 
 impl Tree {
@@ -17,7 +17,7 @@ impl Tree {
             links.push(link);
         }
         let (mut batch, mut records) = (Batch::with_capacity(totals(&links).bytes as usize), Vec::new());
-        for (index, page) in Trie::cold(range).read_pages(&links, &mut records)?.iter().enumerate() {
+        for (index, page) in self.trie(range).read_leaves(&links, &mut records)?.iter().enumerate() {
             let (mut reader, is_inner) = (Reader::new(&page.content), (1..links.len() - 1).contains(&index));
             while let Some((key, value)) = reader.next_item() {
                 if batch.len() < most && (is_inner || key >= from && is_due(key)) {

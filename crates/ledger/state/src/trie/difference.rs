@@ -39,8 +39,13 @@ impl Tree {
     /// The differences from `other` among the keys in `spans`. It is the faster way for two versions of
     /// one tree, whose shapes are nearly equal.
     pub fn differences_in(&self, other: &Self, range: Range, spans: &Spans) -> Result<Vec<Difference>> {
+        if self.trie(range).leaf_bytes != other.trie(range).leaf_bytes {
+            let is_due =
+                |found: &Result<Difference>| found.as_ref().map_or(true, |it| spans.contains(&it.key));
+            return self.differences(other, range).filter(is_due).collect();
+        }
         let mut found = Vec::new();
-        Trie::cold(range).differences(
+        self.trie(range).differences(
             [self, other].map(|tree| tree.top(range).as_slice()),
             spans,
             &mut found,
@@ -63,7 +68,7 @@ impl Trie {
                 continue;
             }
             let opens = inside.map(|side| match side {
-                [link] if link.summary.prefix == *widest && !self.is_page(link) => Some(link),
+                [link] if link.summary.prefix == *widest && !self.is_leaf(link) => Some(link),
                 _ => None,
             });
             if opens.iter().all(Option::is_none) {
@@ -88,15 +93,15 @@ impl Trie {
         found: &mut Vec<Difference>,
     ) -> Result<()> {
         if let [[ours], [theirs]] = sides
-            && self.is_page(ours)
-            && self.is_page(theirs)
+            && self.is_leaf(ours)
+            && self.is_leaf(theirs)
         {
-            differences_of_pages(&ours.page(self.heat)?, &theirs.page(self.heat)?, found);
+            differences_of_pages(&ours.leaf(self)?, &theirs.leaf(self)?, found);
             return Ok(());
         }
         // One side may have far more outside the spans.
         let [ours, theirs] = sides.map(|links| self.cut(links, spans, true));
-        let [mut ours, mut theirs] = [ours?, theirs?].map(|links| Items::new(Walk::over(self.range, &links)));
+        let [mut ours, mut theirs] = [ours?, theirs?].map(|links| Items::new(Walk::over(self, &links)));
         while let Some(difference) = next_difference(&mut ours, &mut theirs)? {
             found.push(difference);
         }

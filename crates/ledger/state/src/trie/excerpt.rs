@@ -12,7 +12,7 @@ use crate::{
     store::{cache::prefetch, patch::is_bulky},
 };
 
-/// A stored page up to this size is copied into an excerpt. Leaving a hole for it would cost more.
+/// A stored tile, or a page up to this size, is copied into an excerpt. Leaving a hole for it would cost more.
 const COPIED_BYTES: u64 = 2 << 10;
 
 /// What a fork holds in some spans of keys. Of the tree that the fork came from it uses only the pages under
@@ -39,7 +39,7 @@ impl Tree {
     pub fn excerpt(&self, mut spans: [Spans; Range::ALL.len()]) -> Result<Excerpt> {
         let mut tree = Self { tops: Default::default(), ..self.clone() };
         for (range, spans) in Range::ALL.into_iter().zip(&mut spans) {
-            let (trie, mut own, mut stored) = (Trie::cold(range), Vec::new(), Vec::new());
+            let (trie, mut own, mut stored) = (self.trie(range), Vec::new(), Vec::new());
             for piece in trie.cut(self.top(range).as_slice(), spans, true)? {
                 trie.sift(piece, &mut own, &mut stored)?;
             }
@@ -47,15 +47,14 @@ impl Tree {
             tree = tree.with_top(range, trie.join(&own)?)?;
         }
         let mut borrowed = BTreeMap::new();
-        let (trie, mut ahead) =
-            (Trie::cold(Range::Entries), Vec::from_iter(tree.top(Range::Entries).clone()));
+        let (trie, mut ahead) = (self.trie(Range::Entries), Vec::from_iter(tree.top(Range::Entries).clone()));
         while let Some(link) = ahead.pop() {
             match link.stored() {
                 Some(page) => {
                     let location = page.address.location;
                     borrowed.insert(location.segment, page.files.file(location)?.clone());
                 }
-                None if trie.is_page(&link) => {}
+                None if trie.is_leaf(&link) => {}
                 None => ahead.extend(link.children(trie.heat)?),
             }
         }
@@ -66,9 +65,12 @@ impl Tree {
     pub fn overlaid(&self, excerpt: &Excerpt) -> Result<Self> {
         let mut fork = self.clone();
         for (range, spans) in Range::ALL.into_iter().zip(&excerpt.spans).filter(|(_, it)| !it.is_empty()) {
-            let trie = Trie::cold(range);
+            let trie = self.trie(range);
             let mut pieces = trie.cut(self.top(range).as_slice(), spans, false)?;
-            pieces.extend(trie.cut(excerpt.tree.top(range).as_slice(), spans, true)?);
+            let theirs = excerpt.tree.trie(range);
+            for piece in theirs.cut(excerpt.tree.top(range).as_slice(), spans, true)? {
+                pieces.extend(trie.take_from(theirs, piece)?);
+            }
             pieces.sort_by(|a, b| a.summary.prefix.cmp(&b.summary.prefix));
             fork = fork.with_top(range, trie.join(&pieces)?)?;
         }
@@ -79,12 +81,17 @@ impl Tree {
 impl Trie {
     /// Takes a subtree apart into the largest that an excerpt takes as they are, and those that are on disk.
     fn sift(self, link: Link, own: &mut Vec<Link>, stored: &mut Vec<Link>) -> Result<()> {
-        let is_small = self.is_page(&link) && link.summary.totals.bytes <= COPIED_BYTES;
+        let most = if self.range == Range::Headers {
+            COPIED_BYTES.max(self.leaf_bytes.into())
+        } else {
+            COPIED_BYTES
+        };
+        let is_small = self.is_leaf(&link) && link.summary.totals.bytes <= most;
         match link.stored() {
             Some(record) if self.borrows(&record.patch, link.summary.totals) => own.push(link),
             // A patch may be the fork's own.
             Some(record) if is_small || !record.patch.is_empty() => {
-                let page = Node::Page(link.page(self.heat)?);
+                let page = Node::Page(link.leaf(self)?);
                 own.push(Link::shared(link.summary, page, Heat::Cold));
             }
             Some(_) => stored.push(link),

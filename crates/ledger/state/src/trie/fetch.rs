@@ -3,7 +3,7 @@
 //! A block's records are all over memory and the disk. Asked for together, their waits overlap, and the
 //! pages are checked sixteen at a time.
 
-use std::{borrow::Cow, ops::Range as Span};
+use std::ops::Range as Span;
 
 use super::{
     Trie,
@@ -16,7 +16,6 @@ use crate::{
     store::{
         cache::prefetch,
         files::{check_base, check_hashes, patch_into},
-        record::tier,
     },
 };
 
@@ -70,7 +69,7 @@ impl Fetched {
     /// Has the cache hold a page for a while, given its link.
     pub fn keep(&self, at: usize, link: &Link) {
         if matches!(self.pages[at].source, Source::Read | Source::Fading)
-            && let Some((stored, record)) = stored(link).zip(self.record(at))
+            && let Some((stored, record)) = link.borrow_stored().zip(self.record(at))
             && let Some(ring) = stored.ring(&link.summary)
         {
             ring.lock().insert(stored.address.location, record);
@@ -83,13 +82,13 @@ impl Fetched {
     }
 
     /// Reads and checks some pages. Unless it `waits`, it leaves out those that need the device.
-    pub fn fetch(&mut self, links: &[&Link], waits: bool) -> Result<()> {
+    pub fn fetch(&mut self, trie: Trie, links: &[&Link], waits: bool) -> Result<()> {
         let Self { records, others, pages } = self;
         records.clear();
         others.clear();
         pages.clear();
         pages.resize(links.len(), Page::default());
-        let stored = Vec::from_iter(links.iter().map(|link| stored(link)));
+        let stored = Vec::from_iter(links.iter().map(|link| link.borrow_stored()));
         let on_disk =
             || (0..links.len()).filter_map(|at| Some((at, &links[at].summary, stored[at].as_deref()?)));
         let mut held = Vec::with_capacity(links.len());
@@ -123,7 +122,7 @@ impl Fetched {
         for ((page, link), stored) in pages.iter_mut().zip(links).zip(&stored) {
             let (start, record) = (others.len(), &mut records[page.record.clone().unwrap_or_default()]);
             let Some(stored) = stored else {
-                others.extend_from_slice(&link.page(Heat::Hot)?);
+                others.extend_from_slice(&link.leaf(trie)?);
                 (page.source, page.other) = (Source::Memory, Some(start..others.len()));
                 continue;
             };
@@ -142,16 +141,9 @@ impl Fetched {
         }
         let read = on_disk().filter(|(at, ..)| self.pages[*at].source == Source::Read);
         check_hashes(
+            trie,
             read.filter_map(|(at, summary, it)| Some((it.address.location, &summary.hash, self.page(at)?))),
         )
-    }
-}
-
-fn stored(link: &Link) -> Option<Cow<'_, Stored>> {
-    if let Place::Stored(stored) = &link.place {
-        Some(Cow::Borrowed(stored))
-    } else {
-        link.stored().map(Cow::Owned)
     }
 }
 
@@ -180,7 +172,7 @@ impl Trie {
         stored.clone().for_each(|(.., stored)| stored.files.cache().expect(stored.address));
         let (mut branches, mut on_device) = (vec![None; wanted.len()], Vec::new());
         for (at, summary, Stored { address, files, .. }) in stored {
-            let is_taken = tier(self.range, summary.totals) <= taken_tier;
+            let is_taken = self.tier(summary.totals) <= taken_tier;
             if let Some(bytes) = is_taken.then(|| files.cache().take(*address)).flatten() {
                 branches[at] = Some(Branch::stored(bytes, true, *address, files.clone()));
             } else if files.cache().lacks(*address)

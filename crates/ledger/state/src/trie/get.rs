@@ -10,6 +10,9 @@ use parking_lot::Mutex;
 use super::{Trie, branch::Branch, desk::Desk, link::Link};
 use crate::{Fault, Range, Result, Tree, format::page};
 
+/// Up to this many headers are read by the calling thread alone.
+const OWN_HEADERS: usize = 1024;
+
 /// Some keys, the subtree that would hold them, and where what is found for each goes.
 pub struct Search<'a, T> {
     pub link: Link,
@@ -19,10 +22,13 @@ pub struct Search<'a, T> {
 
 /// What a kind of search finds for each key.
 pub trait Found: Send + Sized {
+    /// Whether it is found in the one page that may hold the key.
+    const IS_EXACT: bool;
+
     /// Adds a search for each child of its indexed branch that some of the keys need.
     fn share_out<'a>(branch: &Branch, search: Search<'a, Self>, below: &mut Vec<Search<'a, Self>>);
 
-    /// Fills in the values from a page, and says whether that is worth caching.
+    /// Fills in the values from a leaf, and says whether that is worth caching.
     fn read(trie: Trie, page: &[u8], keys: &[&[u8]], values: &mut [Self]) -> bool;
 }
 
@@ -47,9 +53,10 @@ impl Tree {
     pub(super) fn search<T: Found>(&self, range: Range, keys: &[&[u8]], values: &mut [T]) -> Result<()> {
         let top = self.top(range).clone().filter(|_| !keys.is_empty());
         let mut searches = Vec::from_iter(top.map(|link| Search { link, keys, values }));
+        let shares = range != Range::Headers || keys.len() > OWN_HEADERS;
         while !searches.is_empty() {
             let later = Mutex::default();
-            Trie::hot(range).descend(searches, true, &later)?;
+            self.trie(range).hot().descend(searches, true, shares, &later)?;
             searches = later.into_inner();
         }
         Ok(())
@@ -58,22 +65,29 @@ impl Tree {
 
 impl Trie {
     /// Fills in the values, going down a level at a time. Unless it `waits` for this level, it leaves the
-    /// searches that need the device in `later`.
+    /// searches that need the device in `later`. If it `shares`, other threads help.
     fn descend<'a, T: Found>(
         self,
         mut searches: Vec<Search<'a, T>>,
         waits: bool,
+        shares: bool,
         later: &Mutex<Vec<Search<'a, T>>>,
     ) -> Result<()> {
         let keys = searches.iter().map(|search| search.keys.len()).sum::<usize>();
         if searches.len() > 1 && keys > self.group_keys() {
             let right = searches.split_off(searches.len() / 2);
-            let (left, right) =
-                rayon::join(|| self.descend(searches, waits, later), || self.descend(right, waits, later));
+            let descend = |half| self.descend(half, waits, shares, later);
+            let (left, right) = if shares {
+                rayon::join(|| descend(searches), || descend(right))
+            } else {
+                (descend(searches), descend(right))
+            };
             return left.and(right);
         }
-        let pages = Vec::from_iter(searches.extract_if(.., |search| self.is_page(&search.link)));
-        if !pages.is_empty() {
+        let pages = Vec::from_iter(searches.extract_if(.., |search| self.is_leaf(&search.link)));
+        if self.range == Range::Headers && T::IS_EXACT && !pages.is_empty() {
+            self.read_tiles(pages, waits, later)?;
+        } else if !pages.is_empty() {
             Desk::with(|desk| self.read_found(pages, waits, later, desk))?;
         }
         let wanted = Vec::from_iter(
@@ -87,7 +101,7 @@ impl Trie {
                 None => later.lock().push(search),
             }
         }
-        if below.is_empty() { Ok(()) } else { self.descend(below, false, later) }
+        if below.is_empty() { Ok(()) } else { self.descend(below, false, shares, later) }
     }
 
     fn read_found<'a, T: Found>(
@@ -97,7 +111,7 @@ impl Trie {
         later: &Mutex<Vec<Search<'a, T>>>,
         Desk { fetched, .. }: &mut Desk,
     ) -> Result<()> {
-        fetched.fetch(&Vec::from_iter(searches.iter().map(|search| &search.link)), waits)?;
+        fetched.fetch(self, &Vec::from_iter(searches.iter().map(|search| &search.link)), waits)?;
         for (at, search) in searches.into_iter().enumerate() {
             match fetched.page(at).map(|page| T::read(self, page, search.keys, search.values)) {
                 Some(true) => fetched.keep(at, &search.link),
@@ -110,6 +124,8 @@ impl Trie {
 }
 
 impl Found for Option<Bytes> {
+    const IS_EXACT: bool = true;
+
     fn share_out<'a>(branch: &Branch, search: Search<'a, Self>, below: &mut Vec<Search<'a, Self>>) {
         let Search { mut keys, mut values, .. } = search;
         while let Some(first) = keys.first() {

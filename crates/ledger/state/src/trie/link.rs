@@ -8,14 +8,14 @@ use std::{
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use stepwise_types::Hash;
 
-use super::branch::Branch;
+use super::{Trie, branch::Branch};
 use crate::{
-    Result,
+    Range, Result,
     format::{Summary, Totals, page::Reader},
     proof::Exhibits,
     store::{
         cache::{Cache, prefetch},
-        files::{Files, checked_page, patched},
+        files::{Files, checked_leaf, patched},
         patch::Patch,
         recent::Ring,
         record::{Address, Location, Record, USUAL_CHILDREN},
@@ -73,7 +73,7 @@ pub struct Slot {
 
 /// What a link leads to at this moment.
 pub enum Node {
-    /// A page that has not been written.
+    /// A leaf that has not been written.
     Page(Record),
     /// A branch that has not been written, with its hash.
     Branch(Hash, Branch),
@@ -88,7 +88,7 @@ pub enum Node {
 pub struct Stored {
     /// Where the record is.
     pub address: Address,
-    /// How a page differs from that record, if it does.
+    /// How a leaf differs from that record, if it does.
     pub patch: Patch,
     /// The commit that it was reached from. The children of each large branch get a copy of
     /// their own, so that threads do not fight over one reference count.
@@ -101,17 +101,16 @@ impl Stored {
         Self { address: Address::whole(location), patch: Patch::new(), files }
     }
 
-    /// The checked record of the page that has this summary.
-    pub fn base(&self, summary: &Summary, heat: Heat) -> Result<Record> {
-        let location = self.address.location;
-        if let Some(record) = self.ring(summary).and_then(|ring| Some(ring.lock().get(location)?.0.into())) {
+    /// The checked record of the leaf that has this summary.
+    pub fn base(&self, summary: &Summary, trie: Trie) -> Result<Record> {
+        let (location, ring) =
+            (self.address.location, self.ring(summary).filter(|_| trie.range != Range::Headers));
+        if let Some(record) = ring.and_then(|ring| Some(ring.lock().get(location)?.0.into())) {
             return Ok(record);
         }
         let record = self.files.read(location)?;
-        checked_page(location, &self.patch, &summary.hash, &record)?;
-        if heat == Heat::Hot
-            && let Some(ring) = self.ring(summary)
-        {
+        checked_leaf(trie, location, &self.patch, &summary.hash, &record)?;
+        if let Some(ring) = ring.filter(|_| trie.heat == Heat::Hot) {
             ring.lock().insert(location, &record);
         }
         Ok(record)
@@ -145,11 +144,11 @@ impl Link {
     /// which does not change keeps no removed file open.
     ///
     /// A top has no parent to hold a patch or to name a base, so a node that has one is written whole.
-    pub fn into_root(self) -> Result<Self> {
+    pub fn into_root(self, trie: Trie) -> Result<Self> {
         let base = self.slot().map_or_else(|| self.address()?.base, |slot| slot.base);
         let node = match self.stored() {
             _ if base.is_some() => Node::Branch(self.summary.hash, self.branch(Heat::Hot)?.without_base()),
-            Some(stored) if !stored.patch.is_empty() => Node::Page(self.page(Heat::Hot)?),
+            Some(stored) if !stored.patch.is_empty() => Node::Page(self.leaf(trie.hot())?),
             Some(stored) if self.slot().is_none() => Node::Stored(stored),
             _ => return Ok(self),
         };
@@ -164,6 +163,16 @@ impl Link {
                 Node::Stored(stored) => Some(stored.clone()),
                 _ => None,
             },
+        }
+    }
+
+    /// The same, which is borrowed if it can be.
+    #[inline]
+    pub fn borrow_stored(&self) -> Option<Cow<'_, Stored>> {
+        if let Place::Stored(stored) = &self.place {
+            Some(Cow::Borrowed(stored))
+        } else {
+            self.stored().map(Cow::Owned)
         }
     }
 
@@ -188,16 +197,16 @@ impl Link {
         self.address().map(|address| address.location)
     }
 
-    /// The bytes of a page.
-    pub fn page(&self, heat: Heat) -> Result<Record> {
+    /// The bytes of a leaf.
+    pub fn leaf(&self, trie: Trie) -> Result<Record> {
         let read = |stored: &Stored| {
-            let base = stored.base(&self.summary, heat)?;
+            let base = stored.base(&self.summary, trie)?;
             Ok(if stored.patch.is_empty() { base } else { stored.page(&base)?.into() })
         };
         self.open(read, |node| if let Node::Page(page) = node { Some(page) } else { None })
     }
 
-    /// The branch at the top of a subtree that is no page.
+    /// The branch at the top of a subtree that is no leaf.
     pub fn branch(&self, heat: Heat) -> Result<Branch> {
         let read = |Stored { address, files, .. }: &Stored| {
             let (bytes, is_cached) = files.branch(*address, &self.summary.hash, heat)?;

@@ -1,6 +1,8 @@
-//! Reading and making many pages at once, so that they are hashed side by side.
+//! Reading and making many leaves at once, so that they are hashed side by side.
 
 use std::{borrow::Cow, ops::Range as Span};
+
+use stepwise_types::Hash;
 
 use super::{
     Trie,
@@ -9,31 +11,32 @@ use super::{
 use crate::{
     Result,
     format::{
-        Prefix, Summary, bit_at, first_difference,
+        Prefix, Summary, Totals, bit_at, first_difference,
         page::{self, Sorted},
     },
     store::files::{check_base, check_hashes},
+    tile,
 };
 
 /// Records with no more than this between them are read together.
 const GAP_BYTES: u32 = 2 << 10;
 
-/// A page, read and checked.
+/// A leaf, read and checked.
 pub struct ReadPage<'a> {
     /// What is stored, to which its patch applies if it has one.
     pub record: &'a [u8],
-    /// The page itself.
+    /// The leaf itself.
     pub content: Cow<'a, [u8]>,
 }
 
-/// A page that was reached through a stored branch.
+/// A leaf that was reached through a stored branch.
 pub fn on_disk(link: &Link) -> Option<&Stored> {
     if let Place::Stored(stored) = &link.place { Some(stored) } else { None }
 }
 
 impl Trie {
-    /// Reads pages past the cache, over whatever is in `buffer`.
-    pub fn read_pages<'a>(self, links: &[Link], buffer: &'a mut Vec<u8>) -> Result<Vec<ReadPage<'a>>> {
+    /// Reads leaves past the cache, over whatever is in `buffer`.
+    pub fn read_leaves<'a>(self, links: &[Link], buffer: &'a mut Vec<u8>) -> Result<Vec<ReadPage<'a>>> {
         let is_near = |a: &Link, b: &Link| {
             let [a, b] = [a, b].map(|link| on_disk(link).map(|stored| stored.address.location));
             a.zip(b).is_some_and(|(a, b)| a.is_shortly_before(b, GAP_BYTES))
@@ -46,7 +49,7 @@ impl Trie {
         };
         for run in links.chunk_by(is_near) {
             let Some((first, last)) = on_disk(&run[0]).zip(on_disk(&run[run.len() - 1])) else {
-                let page = run[0].page(self.heat)?;
+                let page = run[0].leaf(self)?;
                 let room = claim(buffer, page.len());
                 buffer[room.clone()].copy_from_slice(&page);
                 spans.push(room);
@@ -66,22 +69,36 @@ impl Trie {
             })?;
             read.push(ReadPage { record, content });
         }
-        check_hashes(links.iter().zip(&read).filter_map(|(link, page)| {
-            Some((on_disk(link)?.address.location, &link.summary.hash, &*page.content))
-        }))?;
+        check_hashes(
+            self,
+            links.iter().zip(&read).filter_map(|(link, page)| {
+                Some((on_disk(link)?.address.location, &link.summary.hash, &*page.content))
+            }),
+        )?;
         Ok(read)
     }
 
-    /// Adds to `spans` the items of each page that a run of items makes.
+    /// Adds to `spans` the items of each leaf that a run of items makes.
     pub fn split(self, items: &impl Sorted, run: Span<usize>, spans: &mut Vec<Span<usize>>) {
-        if self.range.is_page(items.size(run.clone())) {
-            return spans.extend((!run.is_empty()).then_some(run));
-        }
-        halves(items, run).into_iter().for_each(|half| self.split(items, half, spans));
+        split(items, run, &|totals| self.fits_leaf(totals), &mut |span| spans.push(span));
     }
 
-    /// Encodes and hashes the page of each span. `place` may keep one on disk, given its index and its bytes.
-    pub fn pages(
+    /// Appends the pages that a run of items makes, end to end.
+    pub fn encode_pages(self, items: &impl Sorted, run: Span<usize>, out: &mut Vec<u8>) {
+        split(items, run, &|totals| self.range.is_page(totals), &mut |span| items.encode_into(span, out));
+    }
+
+    /// The hash of each of several encoded leaves.
+    pub fn hash_leaves(self, leaves: &[&[u8]]) -> Vec<Hash> {
+        if self.range.page_bytes() < self.leaf_bytes.into() {
+            tile::hash_all(leaves)
+        } else {
+            page::hash_all(leaves)
+        }
+    }
+
+    /// Encodes and hashes the leaf of each span. `place` may keep one on disk, given its index and its bytes.
+    pub fn leaves(
         self,
         items: &impl Sorted,
         spans: &[Span<usize>],
@@ -90,7 +107,7 @@ impl Trie {
         let size = |span: &Span<usize>| items.size(span.clone()).bytes as usize + 5 * span.len();
         let (mut bytes, mut ends) = (Vec::with_capacity(spans.iter().map(size).sum()), vec![0]);
         ends.extend(spans.iter().map(|span| {
-            items.encode_into(span.clone(), &mut bytes);
+            self.encode_pages(items, span.clone(), &mut bytes);
             bytes.len()
         }));
         let pages = Vec::from_iter(ends.windows(2).map(|ends| &bytes[ends[0]..ends[1]]));
@@ -103,7 +120,21 @@ impl Trie {
                 None => Link::shared(summary, Node::Page(pages[index].into()), self.heat),
             }
         };
-        spans.iter().zip(page::hash_all(&pages)).enumerate().map(link).collect()
+        spans.iter().zip(self.hash_leaves(&pages)).enumerate().map(link).collect()
+    }
+}
+
+/// Gives `take` the largest subtrees of a run of items that `fit`.
+fn split(
+    items: &impl Sorted,
+    run: Span<usize>,
+    fit: &impl Fn(Totals) -> bool,
+    take: &mut impl FnMut(Span<usize>),
+) {
+    if !fit(items.size(run.clone())) {
+        halves(items, run).into_iter().for_each(|half| split(items, half, fit, take));
+    } else if !run.is_empty() {
+        take(run);
     }
 }
 

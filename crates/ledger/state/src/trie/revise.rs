@@ -16,7 +16,7 @@ use crate::{
     format::{Summary, Totals},
     store::{
         index::{self, Index},
-        record::{Address, tier},
+        record::Address,
         rehash::{self, Rehash},
     },
 };
@@ -69,7 +69,7 @@ impl Trie {
         made: &mut Vec<u8>,
         rehash: &mut Rehash,
     ) -> (Draft, &'r mut [u8]) {
-        let (mut replaces, tier) = (branch.address(), tier(self.range, link.summary.totals));
+        let (mut replaces, tier) = (branch.address(), self.tier(link.summary.totals));
         let (index, outside) = branch.parts();
         let mut old_slots = std::mem::take(&mut outside.slots).into_iter().peekable();
         let (mut changed, mut lengths) =
@@ -105,11 +105,8 @@ impl Trie {
         for (&position, &[length, summary_bytes]) in positions.iter().zip(&lengths) {
             index::replace(bytes, position, made.split_off(..length).expect("it was counted"), summary_bytes);
         }
-        let totals = if is_resized {
-            rehash::resize(bytes, self.range, tier, &changed)
-        } else {
-            Some(link.summary.totals)
-        };
+        let totals =
+            if is_resized { rehash::resize(bytes, self, tier, &changed) } else { Some(link.summary.totals) };
         if totals.is_some() {
             rehash.add(number, Index::of(bytes), &changed);
         }

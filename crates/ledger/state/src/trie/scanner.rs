@@ -1,6 +1,6 @@
 //! Reading the items under one prefix after another, as a fold does with accounts.
 
-use super::{Trie, walk::Walk};
+use super::walk::Walk;
 use crate::{Range, Result, Tree, format::page::Batch};
 
 /// Up to this many pages are read together, so that they are hashed side by side.
@@ -71,7 +71,7 @@ impl Scanner<'_> {
                 links.extend(self.walk.skip());
             }
         }
-        for page in Trie::cold(self.range).read_pages(&links, &mut self.records)? {
+        for page in self.tree.trie(self.range).read_leaves(&links, &mut self.records)? {
             self.open.push_page(&page.content, |_| true);
         }
         Ok(!links.is_empty())

@@ -105,9 +105,9 @@ impl Trie {
         while let Some(link) = ahead.pop() {
             match spans.covers(&link.summary.prefix) {
                 Some(side) => pieces.extend((side == inside).then_some(link)),
-                None if self.is_page(&link) => {
+                None if self.is_leaf(&link) => {
                     let mut batch = Batch::default();
-                    batch.push_page(&link.page(self.heat)?, |_| true);
+                    batch.push_page(&link.leaf(self)?, |_| true);
                     self.cut_items(&batch, 0..batch.len(), spans, inside, &mut pieces);
                 }
                 None => ahead.extend(link.children(self.heat)?.into_iter().rev()),
@@ -135,7 +135,7 @@ impl Trie {
             }
         }
         pieces.par_extend(
-            pages.par_chunks(SHARE_PAGES).flat_map_iter(|pages| self.pages(items, pages, |_, _| None)),
+            pages.par_chunks(SHARE_PAGES).flat_map_iter(|pages| self.leaves(items, pages, |_, _| None)),
         );
     }
 }

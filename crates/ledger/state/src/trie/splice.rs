@@ -29,7 +29,7 @@ impl Tree {
             return Ok(self.clone());
         }
         let graft = Graft { prefix: Prefix::of_bytes(prefix), subtree: None };
-        self.with_top(range, Trie::cold(range).splice(self.top(range).as_slice(), &[graft])?)
+        self.with_top(range, self.trie(range).splice(self.top(range).as_slice(), &[graft])?)
     }
 }
 
@@ -42,9 +42,9 @@ impl Trie {
                 .retain(|link| prefix.contains(&link.summary.prefix) || link.summary.prefix.contains(prefix));
             match &links[..] {
                 [wider] if !prefix.contains(&wider.summary.prefix) => {
-                    if self.is_page(wider) {
+                    if self.is_leaf(wider) {
                         let mut batch = Batch::default();
-                        batch.push_page(&wider.page(self.heat)?, |key| prefix.covers(key));
+                        batch.push_page(&wider.leaf(self)?, |key| prefix.covers(key));
                         return self.build(&batch);
                     }
                     links = wider.children(self.heat)?;
@@ -79,14 +79,14 @@ impl Trie {
         self.join(&pieces)
     }
 
-    /// A branch's children, or a page's items as one page each.
+    /// A branch's children, or a leaf's items as one leaf each.
     fn take_apart(self, link: &Link) -> Result<Vec<Link>> {
-        if !self.is_page(link) {
+        if !self.is_leaf(link) {
             return link.children(self.heat);
         }
         let mut batch = Batch::default();
-        batch.push_page(&link.page(self.heat)?, |_| true);
-        Ok((0..batch.len()).map(|index| self.page(&batch, index..index + 1)).collect())
+        batch.push_page(&link.leaf(self)?, |_| true);
+        Ok((0..batch.len()).map(|index| self.leaf(&batch, index..index + 1)).collect())
     }
 }
 
@@ -137,7 +137,7 @@ impl Tree {
         if replacements.is_empty() {
             return Ok(self.clone());
         }
-        let (trie, mut walk, mut subtrees) = (Trie::cold(range), self.walk(range, &[]), Vec::new());
+        let (trie, mut walk, mut subtrees) = (self.trie(range), self.walk(range, &[]), Vec::new());
         while let Some(fate) = walk.peek().map(|link| trie.fate(link, replacements)) {
             if !(fate == Fate::Changes && walk.descend()?) {
                 subtrees.extend(walk.skip().map(|link| (link, fate)));
@@ -171,7 +171,7 @@ impl Tree {
             .iter()
             .try_fold(&[][..], |previous, (key, value)| check_item(previous, key, value).map(|()| key))?;
         let (trie, keys) =
-            (Trie::cold(range), Spans::between(first, Some(&[items.last_key(), &[0]].concat())));
+            (self.trie(range), Spans::between(first, Some(&[items.last_key(), &[0]].concat())));
         let mut pieces = trie.cut(self.top(range).as_slice(), &keys, false)?;
         trie.cut_items(items, 0..items.len(), &keys, true, &mut pieces);
         pieces.sort_by(|a, b| a.summary.prefix.cmp(&b.summary.prefix));
@@ -199,7 +199,7 @@ impl Trie {
         match coming.first().map(|first| Prefix::of_bytes(&first.prefix)) {
             Some(first) if first.contains(keys) => Fate::Goes,
             Some(first) if keys.contains(&first) => {
-                let goes = self.is_page(link)
+                let goes = self.is_leaf(link)
                     && inside.iter().map(|it| it.old_items).sum::<u64>() == link.summary.totals.items;
                 if goes { Fate::Goes } else { Fate::Changes }
             }
@@ -217,7 +217,7 @@ impl Trie {
         let with = |fate| Vec::from_iter(subtrees.iter().filter(|it| it.1 == fate).map(|it| it.0.clone()));
         let (replacements, mut kept) = (from_key(replacements, from), Batch::default());
         let mut coming = replacements;
-        for page in self.read_pages(&with(Fate::Changes), &mut Vec::new())? {
+        for page in self.read_leaves(&with(Fate::Changes), &mut Vec::new())? {
             let mut reader = Reader::new(&page.content);
             while let Some((key, value)) = reader.next_item() {
                 while coming.first().is_some_and(|it| it.is_below(key)) {

@@ -19,10 +19,7 @@ use super::{
     revise::Revision,
     splice::Graft,
 };
-use crate::{
-    Range, Result, Tree,
-    store::record::{Location, tier},
-};
+use crate::{Range, Result, Tree, store::record::Location};
 
 /// How many parts run between two looks at the limits.
 const WAVE_PARTS: usize = 64;
@@ -53,8 +50,8 @@ impl Round {
     }
 
     /// Roughly how many records of its tier hold this much.
-    fn looks(self, range: Range, bytes: u64) -> u64 {
-        bytes.div_ceil(range.page_bytes() << (4 * self.tier()))
+    fn looks(self, trie: Trie, bytes: u64) -> u64 {
+        bytes.div_ceil(trie.floor(self.tier() + 1))
     }
 }
 
@@ -79,7 +76,9 @@ impl Tree {
         let cleanings = self.origin.read().clone();
         let mut tree = self.clone();
         for (round, cleaning) in Round::ALL.into_iter().zip(cleanings) {
-            let all: u64 = Range::ALL.map(|range| round.looks(range, self.totals(range).bytes)).iter().sum();
+            // The share is of the pages. A tile takes one look and more of it dies at once, so tiles are gone through sooner.
+            let looks = |range| round.looks(Trie::of(range, false), self.totals(range).bytes);
+            let all: u64 = Range::ALL.map(looks).iter().sum();
             let mut looks_left = (all * cleaning.share_per_million).div_ceil(1_000_000).min(MAX_LOOKS);
             let is_leaving = |segment| cleaning.segments.binary_search(&segment).is_ok();
             let mover = Mover { room: cleaning.moved_bytes, ..Mover::new(round, is_leaving) };
@@ -97,7 +96,7 @@ impl Tree {
     fn tidy_range(&self, mover: &Mover<impl Fn(u32) -> bool + Sync>, looks_left: &mut u64) -> Result<Self> {
         let round = mover.round;
         let Cursor { range, ref key } = self.cursors[round as usize];
-        let trie = Trie::cold(range);
+        let trie = self.trie(range);
         let mut walk = self.walk(range, key);
         let mut grafts = Vec::new();
         while *looks_left > 0 && mover.has_room() && walk.peek().is_some() {
@@ -106,7 +105,7 @@ impl Tree {
                 && *looks_left > 0
                 && let Some(part) = walk.next_subtree(round.part_bytes())?
             {
-                *looks_left = looks_left.saturating_sub(round.looks(range, part.summary.totals.bytes));
+                *looks_left = looks_left.saturating_sub(round.looks(trie, part.summary.totals.bytes));
                 wave.push(part);
             }
             // An unchanged part is grafted too, which renews the few records above it.
@@ -146,10 +145,8 @@ impl<F: Fn(u32) -> bool> Mover<F> {
     /// An equal subtree with no record in those segments, or `None` if `link` already is one.
     pub fn evacuate(&self, trie: Trie, link: &Link) -> Result<Option<Link>> {
         let must_move = link.location().is_some_and(|location| self.leaves(location));
-        let moved = match trie.is_page(link) {
-            true if must_move => {
-                Link::shared(link.summary.clone(), Node::Page(link.page(trie.heat)?), trie.heat)
-            }
+        let moved = match trie.is_leaf(link) {
+            true if must_move => Link::shared(link.summary.clone(), Node::Page(link.leaf(trie)?), trie.heat),
             true => return Ok(None),
             false => match self.evacuate_branch(trie, link, must_move)? {
                 Some(moved) => moved,
@@ -164,7 +161,7 @@ impl<F: Fn(u32) -> bool> Mover<F> {
         let (mut branch, mut positions, mut children) = (link.branch(trie.heat)?, Vec::new(), Vec::new());
         branch.expect(usize::MAX);
         for (position, child) in branch.children().enumerate() {
-            let stays = tier(trie.range, child.encoded.totals) <= self.round.tier()
+            let stays = trie.tier(child.encoded.totals) <= self.round.tier()
                 && child.address().is_some_and(|address| !address.locations().any(|it| self.leaves(it)));
             if !stays && let Some(moved) = self.evacuate(trie, &child.link())? {
                 positions.push(position);

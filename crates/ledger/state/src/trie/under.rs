@@ -6,7 +6,7 @@ use super::{
     Trie,
     branch::Branch,
     get::{Found, Search},
-    link::{Heat, Link},
+    link::Link,
 };
 use crate::{Fault, MAX_KEY_BYTES, Range, Result, Tree, format::page};
 
@@ -36,7 +36,7 @@ impl Tree {
     ) -> Result<()> {
         let mut highest = prefix.to_vec();
         highest.resize(MAX_KEY_BYTES.max(prefix.len()), u8::MAX);
-        let scan = |top| Trie::hot(range).scan_under(top, prefix, &highest, &mut visit).map(drop);
+        let scan = |top| self.trie(range).hot().scan_under(top, prefix, &highest, &mut visit).map(drop);
         self.top(range).as_ref().map_or(Ok(()), scan)
     }
 }
@@ -50,8 +50,8 @@ impl Trie {
         highest: &[u8],
         visit: &mut impl FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<bool> {
-        if self.is_page(link) {
-            let page = link.page(Heat::Cold)?;
+        if self.is_leaf(link) {
+            let page = link.leaf(self.cold())?;
             let mut reader = page::Reader::new(&page);
             reader.skip_below(prefix);
             while let Some((key, value)) = reader.next_item() {
@@ -73,6 +73,8 @@ impl Trie {
 }
 
 impl Found for Few {
+    const IS_EXACT: bool = false;
+
     fn share_out<'a>(branch: &Branch, search: Search<'a, Self>, below: &mut Vec<Search<'a, Self>>) {
         let Search { mut keys, mut values, .. } = search;
         let mut children = branch.children().peekable();
@@ -106,9 +108,10 @@ impl Found for Few {
         let (mut reader, mut has_any) = (page::Reader::new(page), false);
         for (prefix, found) in prefixes.iter().zip(values) {
             reader.skip_below(prefix);
-            let mut ahead = reader.clone();
+            let (mut ahead, mut bytes) = (reader.clone(), 0);
             while let Some((key, value)) = ahead.next_item().filter(|(key, _)| key.starts_with(prefix)) {
-                if (key.len() + value.len()) as u64 > trie.range.page_bytes() {
+                bytes += (key.len() + value.len()) as u64;
+                if bytes > trie.range.page_bytes() {
                     *found = None;
                 } else if let Some(items) = found {
                     items.push((key.to_vec(), Bytes::copy_from_slice(value)));

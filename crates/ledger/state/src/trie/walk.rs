@@ -9,10 +9,10 @@ use super::{
     link::{Link, Place},
 };
 use crate::{
-    Range, Result,
+    Result,
     format::page::Reader,
     store::{
-        files::checked_page,
+        files::checked_leaf,
         record::{Location, Record},
     },
 };
@@ -36,10 +36,10 @@ pub struct Walk {
 
 impl Walk {
     /// Starts at `from`. The first subtree may also hold lower keys.
-    pub fn new(range: Range, top: Option<Link>, from: &[u8]) -> Self {
+    pub fn new(trie: Trie, top: Option<Link>, from: &[u8]) -> Self {
         let ahead = top.into_iter().filter(|top| !top.summary.prefix.is_below(from)).collect();
         Self {
-            trie: Trie::cold(range),
+            trie: trie.cold(),
             from: from.to_vec(),
             ahead,
             page: Record::default(),
@@ -48,8 +48,8 @@ impl Walk {
     }
 
     /// Goes through some subtrees, which are in key order.
-    pub fn over(range: Range, links: &[Link]) -> Self {
-        Self { ahead: links.iter().rev().cloned().collect(), ..Self::new(range, None, &[]) }
+    pub fn over(trie: Trie, links: &[Link]) -> Self {
+        Self { ahead: links.iter().rev().cloned().collect(), ..Self::new(trie, None, &[]) }
     }
 
     /// The next subtree, whatever its size.
@@ -64,7 +64,7 @@ impl Walk {
 
     /// Replaces the next subtree with its children. Returns false if it has none.
     pub fn descend(&mut self) -> Result<bool> {
-        let Some(branch) = self.peek().filter(|link| !self.trie.is_page(link)) else { return Ok(false) };
+        let Some(branch) = self.peek().filter(|link| !self.trie.is_leaf(link)) else { return Ok(false) };
         let children = branch.children(self.trie.heat)?;
         self.skip();
         self.ahead
@@ -72,18 +72,23 @@ impl Walk {
         Ok(true)
     }
 
-    /// The next subtree that is a page or has at most `max_bytes`. A failure loses no place.
+    /// The next subtree that is a leaf or has at most `max_bytes`. A failure loses no place.
     pub fn next_subtree(&mut self, max_bytes: u64) -> Result<Option<Link>> {
         while self.peek().is_some_and(|link| link.summary.totals.bytes > max_bytes) && self.descend()? {}
         Ok(self.skip())
     }
 
-    /// The bytes of the next page.
-    pub fn next_page(&mut self) -> Result<Option<&[u8]>> {
+    /// All leaves that are left, unread.
+    pub fn leaves(&mut self) -> Result<Vec<Link>> {
+        std::iter::from_fn(|| self.next_subtree(0).transpose()).collect()
+    }
+
+    /// The bytes of the next leaf.
+    pub fn next_leaf(&mut self) -> Result<Option<&[u8]>> {
         self.next_subtree(0)?.map(|page| self.read(&page)).transpose()
     }
 
-    /// The bytes of the page that was handed out last. Its neighbours on disk come with it.
+    /// The bytes of the leaf that was handed out last. Its neighbours on disk come with it.
     pub fn read(&mut self, page: &Link) -> Result<&[u8]> {
         if let Place::Stored(stored) = &page.place {
             let location = stored.address.location;
@@ -93,14 +98,20 @@ impl Walk {
                 self.stretch = (stretch, stored.files.read(stretch)?);
             }
             if let Some(span) = location.within(self.stretch.0) {
-                match checked_page(location, &stored.patch, &page.summary.hash, &self.stretch.1[span])? {
+                match checked_leaf(
+                    self.trie,
+                    location,
+                    &stored.patch,
+                    &page.summary.hash,
+                    &self.stretch.1[span],
+                )? {
                     Cow::Borrowed(bytes) => return Ok(bytes),
                     Cow::Owned(patched) => self.page = patched.into(),
                 }
                 return Ok(&self.page);
             }
         }
-        self.page = page.page(self.trie.heat)?;
+        self.page = page.leaf(self.trie)?;
         Ok(&self.page)
     }
 
@@ -130,7 +141,7 @@ impl Items {
     /// Opens pages until an item is at hand or none is left.
     pub fn fill(&mut self) -> Result<()> {
         while self.open.is_empty() {
-            let page = self.walk.next_page().map(|page| page.map(Bytes::copy_from_slice));
+            let page = self.walk.next_leaf().map(|page| page.map(Bytes::copy_from_slice));
             let Some(page) = page.inspect_err(|_| self.walk.ahead.clear())? else { break };
             let mut reader = Reader::new(&page);
             while let Some((key, value)) = reader.next_item() {

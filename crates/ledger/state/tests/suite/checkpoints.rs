@@ -2,7 +2,7 @@
 
 use crate::{
     faults::{commit_each, recover},
-    model::{Version, new_store, random},
+    model::{Version, new_store, old_store, random},
 };
 use stepwise_state::{Disk, MemDisk, Range};
 use stepwise_types::Hash;
@@ -24,7 +24,7 @@ fn fail_at_every_write(check: impl Fn(u64, &MemDisk, &[Version], usize)) {
         let latest = disk.read("manifest.latest");
         check(writes, &disk, &versions, acknowledged);
         if acknowledged == versions.len() - 1 {
-            return assert!(latest.unwrap().starts_with(b"stepwise-latest-v1"));
+            return assert!(latest.unwrap().starts_with(b"stepwise-latest-v2"));
         }
     }
 }
@@ -72,11 +72,12 @@ fn a_power_loss_does_not_bring_back_a_commit_whose_staged_segment_has_been_remov
 
 #[test]
 fn the_file_of_the_latest_commit_is_pinned() {
-    let (disk, store) = new_store();
-    let tree = store.latest().0.apply(Range::Headers, vec![(vec![1], Some(vec![2]))]).unwrap();
-    store.commit_unsynced(&tree, b"note").unwrap();
-    assert_eq!(
-        Hash::of(&disk.read("manifest.latest").unwrap()).to_string(),
-        "f069d6c0c1f4321bd40b1d534d98ccdbd21570174adc78e4e04a249bf9e730e4"
-    );
+    for ((disk, store), pinned) in [
+        (old_store(), "f069d6c0c1f4321bd40b1d534d98ccdbd21570174adc78e4e04a249bf9e730e4"),
+        (new_store(), "be84230ebf7c64d24dea4509674522daea2a59cc4d9ea7c308c2ecf8eeff80cc"),
+    ] {
+        let tree = store.latest().0.apply(Range::Headers, vec![(vec![1], Some(vec![2]))]).unwrap();
+        store.commit_unsynced(&tree, b"note").unwrap();
+        assert_eq!(Hash::of(&disk.read("manifest.latest").unwrap()).to_string(), pinned);
+    }
 }

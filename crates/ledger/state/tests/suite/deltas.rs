@@ -9,7 +9,7 @@ use crate::model::{Random, Version, bytes, new_store, random};
 
 /// Headers under three levels of branch records, committed.
 fn committed(store: &Store, random: &mut Random) -> Version {
-    let headers = (0..4000).map(|_| (bytes(random, 8), Some(bytes(random, 80))));
+    let headers = (0..4000).map(|_| (bytes(random, 8), Some(bytes(random, 344))));
     let headers = std::collections::BTreeMap::from_iter(headers).into_iter().collect();
     let version = Version::empty(store).apply(Range::Headers, headers);
     store.commit(&version.tree, b"").unwrap();
@@ -23,7 +23,7 @@ fn pay(version: &Version, random: &mut Random, count: usize) -> Version {
     let change = |(key, value): (&Vec<u8>, &Vec<u8>)| {
         let mut value = value.clone();
         value[0] ^= 1;
-        value.resize(value.len() + [0, 0, 0, 1, 200][random.random_range(0..5)], 1);
+        value.resize(value.len() + [0, 0, 0, 1, 800][random.random_range(0..5)], 1);
         (key.clone(), Some(value))
     };
     version.apply(Range::Headers, items.into_iter().map(change).collect())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use stepwise_state::{Disk, Fault, Importer, MemDisk, OsDisk, Range, Store, Tree};
 use stepwise_types::{Hash, encode};
 
-use crate::model::{Version, new_store, random};
+use crate::model::{Version, new_store, old_store, random};
 
 fn put(tree: &Tree, range: Range, items: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>) -> Tree {
     let mut changes: Vec<_> = items.into_iter().map(|(key, value)| (key, Some(value))).collect();
@@ -79,7 +79,17 @@ fn roots_chunks_and_proofs_are_pinned() {
 
 #[test]
 fn the_files_are_pinned() {
-    let (disk, store) = new_store();
+    assert_eq!(
+        hash_of_files(old_store()),
+        "0a8e20f0f997579a41073c09c7d89467acb6b8c0f36558e762a2be3c64905eac"
+    );
+    assert_eq!(
+        hash_of_files(new_store()),
+        "fd6e40bb9aec0aab1fc9e9accac0d25fe4e5d480e3a37745a488fd175b7efae7"
+    );
+}
+
+fn hash_of_files((disk, store): (MemDisk, Store)) -> String {
     let tree = sample(&store);
     store.commit(&tree, b"").unwrap();
     let patched =
@@ -87,10 +97,7 @@ fn the_files_are_pinned() {
     store.commit(&patched, b"note").unwrap();
     let files: Vec<_> =
         disk.list().unwrap().into_iter().map(|name| (disk.read(&name).unwrap(), name)).collect();
-    assert_eq!(
-        Hash::of(&encode(&files)).to_string(),
-        "0a8e20f0f997579a41073c09c7d89467acb6b8c0f36558e762a2be3c64905eac"
-    );
+    Hash::of(&encode(&files)).to_string()
 }
 
 /// Version 0.1.0 wrote the folder.
@@ -127,23 +134,27 @@ fn a_folder_of_format_1_opens_and_goes_on() {
 #[test]
 fn a_later_format_is_refused_and_not_taken_for_damage() {
     let disk = MemDisk::new();
-    let body = b"stepwise-state\x05\x00";
+    let body = b"stepwise-state\x06\x00";
     disk.replace("manifest", &[&body[..], &Hash::of(body).0].concat()).unwrap();
     let Err(fault @ Fault::Disk(_)) = Store::open(Arc::new(disk)) else {
         panic!("the format was not refused")
     };
-    assert!(fault.to_string().contains("format 5"));
+    assert!(fault.to_string().contains("format 6"));
 }
 
 #[test]
 fn cells_join_the_root_and_the_manifest_only_while_there_are_some() {
-    let (disk, store) = new_store();
+    add_and_clear_cells(old_store(), [4, 3]);
+    add_and_clear_cells(new_store(), [5, 5]);
+}
+
+fn add_and_clear_cells((disk, store): (MemDisk, Store), [with, without]: [u8; 2]) {
     let plain = sample(&store);
     let tree = put(&plain, Range::Cells, [(vec![1], vec![2])]);
     let [headers, entries, _, cells] = tree.roots();
     let rest = Hash::of_parts(&[b"stepwise-cells-v1", &entries.0, &cells.0]);
     assert_eq!(tree.ledger_root(), Hash::of_parts(&[b"stepwise-ledger-v1", &headers.0, &rest.0]));
-    for (tree, format) in [(tree.clone(), 4), (tree.cleared(Range::Cells), 3)] {
+    for (tree, format) in [(tree.clone(), with), (tree.cleared(Range::Cells), without)] {
         store.commit_unsynced(&tree, b"").unwrap();
         assert_eq!(Store::open_read_only(Arc::new(disk.clone())).unwrap().latest().0.roots(), tree.roots());
         store.checkpoint().unwrap();

@@ -12,4 +12,6 @@ mod peers;
 mod scratch;
 mod space;
 mod spool;
+mod tiles;
+mod tiling;
 mod warming;

@@ -5,9 +5,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stepwise_state::{
-    Batch, Change, Extent, Fault, Limit, MemDisk, Range, Replacement, Rewriter, RootBuilder, Roots, Store,
-    Tree, Verdict,
+    Batch, Change, Disk, Extent, Fault, Limit, MemDisk, Range, Replacement, Rewriter, RootBuilder, Roots,
+    Store, Tree, Verdict,
 };
+use stepwise_types::Hash;
 
 pub type Random = ChaCha8Rng;
 pub type Items = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -19,6 +20,14 @@ pub fn random(seed: u64) -> Random {
 pub fn new_store() -> (MemDisk, Store) {
     let disk = MemDisk::new();
     let store = Store::create(Arc::new(disk.clone())).unwrap();
+    (disk, store)
+}
+
+/// An empty store without tiles, as 0.8.0 made it.
+pub fn old_store() -> (MemDisk, Store) {
+    let (disk, manifest) = (MemDisk::new(), [&b"stepwise-state\x03\x00"[..], &[0; 33]].concat());
+    disk.replace("manifest", &[&manifest[..], &Hash::of(&manifest).0].concat()).unwrap();
+    let store = Store::open_unchanged(Arc::new(disk.clone())).unwrap();
     (disk, store)
 }
 

@@ -6,7 +6,7 @@ use stepwise_state::{Disk, Extent, Fault, Limit, MemDisk, Range, Rewriter, Spans
 
 use crate::model::{Version, bytes, new_store, random};
 
-/// 256 headers of 100 bytes, committed: 32 pages under three branch records.
+/// 256 headers of 100 bytes, committed: 8 tiles under one branch record.
 fn committed(store: &Store) -> Version {
     let headers = (0..=255).map(|key| (vec![key], Some(vec![key; 99]))).collect();
     let version = Version::empty(store).apply(Range::Headers, headers);
@@ -39,7 +39,7 @@ fn small_changes_write_no_page_and_large_ones_do() {
         store.commit(&version.tree, b"").unwrap();
     }
     assert_eq!(size(), before);
-    version = version.apply(Range::Headers, (0..2).map(|key| (vec![key], Some(vec![9; 99]))).collect());
+    version = version.apply(Range::Headers, (0..8).map(|key| (vec![key], Some(vec![9; 99]))).collect());
     store.commit(&version.tree, b"").unwrap();
     assert!(size() > before);
     version.check();
@@ -91,7 +91,7 @@ fn an_old_fork_keeps_its_patches_when_their_pages_are_gone() {
 fn a_patched_fork_can_follow_a_sibling_that_wrote_the_page() {
     let (_, store) = new_store();
     let parent = committed(&store);
-    let sibling = parent.apply(Range::Headers, (0..2).map(|key| (vec![key], Some(vec![9; 90]))).collect());
+    let sibling = parent.apply(Range::Headers, (0..8).map(|key| (vec![key], Some(vec![9; 90]))).collect());
     store.commit(&sibling.tree, b"").unwrap();
     let fork = with_first_byte(&parent, 7, 1);
     store.commit(&fork.tree, b"").unwrap();

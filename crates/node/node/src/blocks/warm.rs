@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use std::{collections::BTreeSet, convert::Infallible, hint::black_box, io, sync::Arc, time::Duration};
 use stepwise_chain::Data;
 use stepwise_producer::Event;
-use stepwise_types::Block;
+use stepwise_types::{Block, Layout};
 
 /// A larger state is not read. It would only push out of memory what payments have brought in.
 const MAX_STATE_BYTES: u64 = 6 << 30;
@@ -69,6 +69,7 @@ impl Warmth {
     /// and in a fold every payment reads them.
     pub async fn keep_warm(&self) -> Infallible {
         let (mut heights, mut warmed_for, mut reserve_due) = (self.life.heights(), None, Duration::ZERO);
+        let mut loaded = None;
         loop {
             let upgrade = self.life.state().map(|state| {
                 let pending = state.system().pending.as_ref();
@@ -81,6 +82,7 @@ impl Warmth {
                 *self.until.lock() = Duration::ZERO;
                 warmed_for = upgrade;
             }
+            self.load_headers(&mut loaded).await;
             if self.env.host.elapsed() >= reserve_due {
                 self.touch_heap(RESERVE_BYTES).await;
                 reserve_due = self.env.host.elapsed() + RESERVE_PAUSE;
@@ -88,6 +90,25 @@ impl Warmth {
             // The node holds the sender, so this never fails.
             let _ = heights.changed().await;
         }
+    }
+
+    /// Brings the headers into memory at the start, and again once a migration or a sync has replaced them. `loaded` is
+    /// their layout after the last time, and the memory that they took.
+    async fn load_headers(&self, loaded: &mut Option<(Layout, u64)>) {
+        let held = || self.chain.data().and_then(Data::store).map_or(0, |store| store.header_memory_bytes());
+        let layout =
+            self.life.state().and_then(|it| it.system().migration.is_none().then(|| it.system().layout));
+        let is_due = |now: &Layout| loaded.is_none_or(|(layout, bytes)| layout != *now || held() < bytes / 2);
+        let Some(layout) = layout.filter(|now| self.state_bytes() >= PIECE_BYTES && is_due(now)) else {
+            return;
+        };
+        let mut from = Some(Vec::new());
+        while let Some(key) = from {
+            let life = self.life.clone();
+            // A fault is for the block that needs those headers.
+            from = self.in_a_pause(move || life.state()?.tree().load_headers(&key).ok()?).await;
+        }
+        *loaded = Some((layout, held()));
     }
 
     async fn warm(&self, is_start: bool) {

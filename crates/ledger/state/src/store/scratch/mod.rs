@@ -66,7 +66,8 @@ impl Scratch {
             predictor,
             predicted,
         });
-        let manifest = base.map(|base| base.shared.latest.read().manifest.clone()).unwrap_or_default();
+        let manifest =
+            base.map(|base| base.shared.latest.read().manifest.clone()).unwrap_or_else(Manifest::empty);
         Manifest { heads: Default::default(), ..manifest }.save(&*disk)?;
         Ok(Self { store: Store::open(disk.clone())?, disk })
     }

@@ -13,7 +13,7 @@ use std::ops::Range as Span;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use super::{Trie, link::Link, splice::Graft, walk::Walk};
+use super::{link::Link, splice::Graft, walk::Walk};
 use crate::{Fault, Range, Result, Tree, store::spool::CACHED_STORE_BYTES};
 use worker::{Part, Worker};
 
@@ -187,9 +187,9 @@ impl Tree {
         worker: impl Fn() -> Result<R, R::Error> + Sync,
     ) -> Result<Rewritten<R::Note>, R::Error> {
         let Extent { range, from, .. } = extent;
-        let (trie, bytes) = (Trie::cold(range), Range::ALL.map(|range| self.totals(range).bytes));
+        let (trie, bytes) = (self.trie(range), Range::ALL.map(|range| self.totals(range).bytes));
         let uncaches = range == Range::Entries && bytes.iter().sum::<u64>() > CACHED_STORE_BYTES;
-        let start = || worker().map(|rewriter| Worker::new(extent, uncaches, rewriter));
+        let start = || worker().map(|rewriter| Worker::new(trie, extent, uncaches, rewriter));
         let threads = (self.totals(range).bytes / THREAD_BYTES).clamp(1, rayon::current_num_threads() as u64);
         let ahead = Mutex::new(Ahead {
             walk: self.walk(range, from),

@@ -18,7 +18,7 @@ use crate::{
     },
 };
 
-/// A worker reads, decides on and hashes up to this many pages in a row together.
+/// A worker reads, decides on and hashes up to this many leaves in a row together.
 const RUN_PAGES: usize = 128;
 
 /// The result for one subtree.
@@ -73,10 +73,10 @@ struct Made {
 }
 
 impl<'a, R: Rewriter> Worker<'a, R> {
-    pub fn new(extent: Extent<'a>, uncaches: bool, rewriter: R) -> Self {
+    pub fn new(trie: Trie, extent: Extent<'a>, uncaches: bool, rewriter: R) -> Self {
         let decided = Decided { values: Vec::new(), items: Vec::new(), notes: Vec::new() };
         let visitor = Visitor { extent, rewriter, decided, value: Vec::new() };
-        Self { trie: Trie::cold(extent.range), uncaches, visitor, records: Vec::new(), keys: Vec::new() }
+        Self { trie, uncaches, visitor, records: Vec::new(), keys: Vec::new() }
     }
 
     pub fn run(&mut self, top: &Link, limit: Limit) -> Result<Part<R::Note>, R::Error> {
@@ -105,7 +105,7 @@ impl<'a, R: Rewriter> Worker<'a, R> {
         part: &mut Part<R::Note>,
         made: &mut Made,
     ) -> Result<(), R::Error> {
-        let (trie, read) = (self.trie, self.trie.read_pages(run, &mut self.records)?);
+        let (trie, read) = (self.trie, self.trie.read_leaves(run, &mut self.records)?);
         let mut items = run::items(read.iter().map(|page| &*page.content), totals(run), &mut self.keys);
         let (visited, decided) = (self.visitor.visit(&items, limit, part)?, &self.visitor.decided);
         for ((_, value), (_, new)) in items[visited.clone()].iter_mut().zip(&decided.items) {
@@ -133,7 +133,7 @@ impl<'a, R: Rewriter> Worker<'a, R> {
             let is_patched = spans.len() == bases.len() + 1 && patch::is_bulky(link.summary.totals);
             bases.resize(spans.len(), stored.filter(|_| is_patched).map(|stored| (stored, read.record)));
         }
-        made.pages.extend(trie.pages(&items, &spans, |index, page| {
+        made.pages.extend(trie.leaves(&items, &spans, |index, page| {
             let (stored, base) = bases[index]?;
             Some(Stored { patch: patch::around_bulk(base, page)?.into(), ..stored.clone() })
         }));
@@ -210,7 +210,7 @@ impl Opened {
             self.outside[0].push(link);
         } else if last.is_some_and(|(page, end)| page.summary.prefix.lowest() >= end.max(extent.from)) {
             self.outside[1].push(link);
-        } else if trie.is_page(&link) {
+        } else if trie.is_leaf(&link) {
             self.pages.push(link);
         } else {
             let (branch, index, start) = (link.branch(trie.heat)?, self.branches.len(), self.len());
