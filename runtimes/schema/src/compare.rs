@@ -3,7 +3,7 @@
 use crate::description::Invariant;
 use crate::expression::{Expression, Scope};
 use crate::plan::{Plan, Rule, unstated};
-use crate::{Item, Items, Problem, Root, Upgrade, Value, is_within};
+use crate::{Item, Items, Problem, Root, Upgrade, Value};
 
 type Report<'r> = dyn FnMut(Problem) + 'r;
 
@@ -18,6 +18,34 @@ impl Upgrade {
         report: &mut dyn FnMut(Problem),
     ) {
         let (old, new) = (old.into(), new.into());
+        if self.compiled.as_ref().and_then(|it| it.whole(account, old, new)).is_none() {
+            self.interpret(account, old, new, report);
+        }
+    }
+
+    /// The same for a part of a fold, with its old header. That shows the fields of the entries which it pairs, and
+    /// nothing about the account as a whole.
+    pub fn compare_entries(
+        &self,
+        account: &str,
+        old: &[Item],
+        new: &[Item],
+        report: &mut dyn FnMut(Problem),
+    ) {
+        if self.compiled.as_ref().and_then(|it| it.entries(account, old.into(), new.into())).is_none() {
+            self.interpret_entries(account, old.into(), new.into(), report);
+        }
+    }
+
+    pub(crate) fn interpret_entries(&self, account: &str, old: Items, new: Items, report: &mut Report) {
+        self.interpret(account, old, new, &mut |problem| {
+            if problem.kind.starts_with("entry.") || problem.kind == "entry" {
+                report(problem);
+            }
+        });
+    }
+
+    pub(crate) fn interpret(&self, account: &str, old: Items, new: Items, report: &mut Report) {
         let (header, entries) = old.split_header();
         let is_whole = header.is_some() && Root::of(account, None) == Some(Root::Header);
         let header =
@@ -65,8 +93,7 @@ impl Upgrade {
     }
 
     pub(crate) fn defining(&self) -> impl Iterator<Item = &Invariant> {
-        let defines = |field: &str| self.by_invariant.iter().any(|added| is_within(added, field));
-        self.new.invariants.iter().filter(move |it| defines(&it.field))
+        self.defining.iter().map(|at| &self.new.invariants[*at])
     }
 
     fn compare_record<'a>(

@@ -1,5 +1,6 @@
 //! What one module says about itself, and the checks that need no other.
 
+use crate::compiled::Condition;
 use crate::expression::{Expression, Scope};
 use crate::{Expectations, Item, Items, Problem, Root, Shape, Value};
 use serde::{Deserialize, Serialize};
@@ -67,6 +68,7 @@ pub(crate) struct Invariant {
     pub field: String,
     pub root: Root,
     pub condition: Expression,
+    pub compiled: Option<Condition>,
 }
 
 /// One stored field in two states of a ledger. It is absent where its record is.
@@ -87,11 +89,9 @@ impl Description {
             let (root, _) =
                 schema.find(field).ok_or(format!("`{field}` has an invariant, and is no stored field"))?;
             let names: [&[_]; 3] = [&["header", "entries"], &["header", "entry", "key"], &["setting", "key"]];
-            Ok(Invariant {
-                field: field.clone(),
-                root,
-                condition: Expression::parse(text, names[root as usize])?,
-            })
+            let condition = Expression::parse(text, names[root as usize])?;
+            let compiled = Condition::of(&schema, root, &condition);
+            Ok(Invariant { field: field.clone(), root, condition, compiled })
         });
         let invariants = invariants.collect::<Result<_, String>>()?;
         if expectations.changes.as_ref().is_some_and(|changes| changes.from.contains(&schema.name)) {
@@ -161,10 +161,12 @@ impl Description {
         items: Items,
         report: &mut dyn FnMut(Problem),
     ) {
-        self.check_given(invariant, account, items, &[], report);
+        if invariant.compiled.as_ref().and_then(|it| it.holds(account, items)).is_none() {
+            self.check_given(invariant, account, items, &[], report);
+        }
     }
 
-    /// The same where the condition uses further names.
+    /// The same by the interpreter, where the condition may use further names.
     pub(crate) fn check_given(
         &self,
         invariant: &Invariant,
@@ -173,7 +175,7 @@ impl Description {
         given: &[(&str, Value)],
         report: &mut dyn FnMut(Problem),
     ) {
-        let Invariant { field, root, condition } = invariant;
+        let Invariant { field, root, condition, .. } = invariant;
         let (header, entries) = items.split_header();
         let checked = if *root == Root::Header { Items::Listed(header.as_slice()) } else { entries };
         let header = header.and_then(|header| self.decode(account, header).ok()).map(|it| ("header", it));

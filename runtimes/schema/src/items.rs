@@ -25,6 +25,7 @@ pub trait Entries {
 }
 
 impl<'a> Items<'a> {
+    #[inline]
     pub(crate) fn len(self) -> usize {
         match self {
             Self::Listed(items) => items.len(),
@@ -32,6 +33,7 @@ impl<'a> Items<'a> {
         }
     }
 
+    #[inline]
     pub(crate) fn split_header(self) -> (Option<Item<'a>>, Self) {
         match self {
             Self::Listed([header @ Item { key: None, .. }, entries @ ..]) => {
@@ -43,6 +45,7 @@ impl<'a> Items<'a> {
     }
 
     /// Shows `visit` one record.
+    #[inline]
     pub(crate) fn with<T>(self, index: usize, visit: impl FnOnce(Item) -> T) -> Option<T> {
         match self {
             Self::Listed(items) => items.get(index).copied().map(visit),
@@ -56,6 +59,12 @@ impl<'a> Items<'a> {
 
     pub(crate) fn for_each(self, mut visit: impl FnMut(Item)) {
         (0..self.len()).for_each(|index| _ = self.with(index, &mut visit));
+    }
+
+    /// It ends where `visit` gives nothing, or a record cannot be read.
+    #[inline]
+    pub(crate) fn try_for_each(self, mut visit: impl FnMut(Item) -> Option<()>) -> Option<()> {
+        (0..self.len()).try_for_each(|index| self.with(index, &mut visit)?)
     }
 
     pub(crate) fn position(self, key: Option<&[u8]>) -> Option<usize> {

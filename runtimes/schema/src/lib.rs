@@ -6,6 +6,7 @@
 //! crate. No block's result depends on it.
 
 mod compare;
+mod compiled;
 mod coverage;
 mod crossings;
 mod description;

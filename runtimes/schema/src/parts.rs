@@ -34,7 +34,7 @@ impl InParts {
             match invariant.condition.by_totals().filter(|_| invariant.root == Root::Header) {
                 Some((condition, totals)) => {
                     let totals = totals.into_iter().map(|it| (it, Sum::Number(I256::ZERO)));
-                    summed.push((Invariant { condition, ..invariant }, totals.collect()));
+                    summed.push((Invariant { condition, compiled: None, ..invariant }, totals.collect()));
                 }
                 None if invariant.condition.reads_entries() => unchecked.push(invariant.field),
                 None => local.push(invariant),

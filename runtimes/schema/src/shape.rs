@@ -25,6 +25,9 @@ pub enum Shape {
     Enum(Vec<(u8, String, Shape)>),
 }
 
+/// The most values that a record may have, with all their parts.
+pub(crate) const MAX_VALUES: usize = 16 * stepwise_abi::MAX_BODY_BYTES;
+
 /// Is told the bytes that each part of a record takes.
 pub(crate) type Spans<'s, 'a> = dyn FnMut(&'a Shape, Range<usize>) + 's;
 
@@ -132,8 +135,7 @@ impl<'s, 'a, 'b> Reader<'s, 'a, 'b> {
         keep: fn(&'b [u8]) -> Cow<'a, [u8]>,
         spans: &'s mut Spans<'s, 'a>,
     ) -> Option<Value<'a>> {
-        let mut reader =
-            Self { body, keep, position: 0, values_left: 16 * stepwise_abi::MAX_BODY_BYTES, spans };
+        let mut reader = Self { body, keep, position: 0, values_left: MAX_VALUES, spans };
         reader.read(shape).filter(|_| reader.position == body.len())
     }
 

@@ -1,5 +1,6 @@
 //! The difference between two modules, and whether its author declared it.
 
+use crate::compiled::Comparison;
 use crate::expectations::Conversion;
 use crate::expression::Expression;
 use crate::plan::{Plan, Planner};
@@ -13,6 +14,9 @@ pub struct Upgrade {
     pub(crate) new: Description,
     pub(crate) plans: [Plan; 3],
     pub(crate) entries: EntryRules,
+    pub(crate) compiled: Option<Comparison>,
+    /// The new invariants that define added fields, by their position.
+    pub(crate) defining: Vec<usize>,
     /// A line for each difference, which starts with `+`, `-` or `~`.
     pub lines: Vec<String>,
     /// The changes that the author did not declare.
@@ -74,8 +78,13 @@ impl Upgrade {
         let changes = new.expectations.changes.as_ref().filter(|it| it.from.contains(&old.schema.name));
         let accepted = changes.map(|it| it.accept.clone()).unwrap_or_default();
         let Planner { lines, undeclared, unstated, by_invariant, recoded, thresholds, moved, .. } = planner;
-        let (old, new) = (old.clone(), new.clone());
+        let defines =
+            |at: &usize| by_invariant.iter().any(|added| is_within(added, &new.invariants[*at].field));
+        let (old, new, defining) =
+            (old.clone(), new.clone(), (0..new.invariants.len()).filter(defines).collect());
         let mut upgrade = Self {
+            compiled: Comparison::of(&old.schema, &new.schema, &plans, &entries),
+            defining,
             old,
             new,
             plans,

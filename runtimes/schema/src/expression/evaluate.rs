@@ -74,7 +74,7 @@ impl Term {
         }
     }
 
-    fn evaluate<'a>(&'a self, scope: &Scope<'_, 'a>) -> Result<Value<'a>, String> {
+    pub fn evaluate<'a>(&'a self, scope: &Scope<'_, 'a>) -> Result<Value<'a>, String> {
         if let Some(value) = self.place(scope) {
             return Ok(value.clone());
         }

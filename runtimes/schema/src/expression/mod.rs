@@ -16,11 +16,11 @@ const MAX_TEXT_BYTES: usize = 1000;
 #[derive(Clone, Debug)]
 pub(crate) struct Expression {
     pub text: String,
-    term: Term,
+    pub term: Term,
 }
 
 #[derive(Clone, Debug)]
-enum Term {
+pub(crate) enum Term {
     Bool(bool),
     Number(I256),
     Text(String),
@@ -75,6 +75,10 @@ impl Expression {
 }
 
 impl Term {
+    pub fn is_unit(&self) -> bool {
+        matches!(self, Self::Struct(fields) if fields.is_empty())
+    }
+
     fn path_in(&self, name: &str) -> Option<String> {
         let (mut term, mut path) = (self, String::new());
         while let Term::Field(outer, field) = term {
