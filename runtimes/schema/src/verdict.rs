@@ -76,6 +76,7 @@ impl Description {
             key,
             reason: format!("with the calls before the upgrade and with them after it, {reason}"),
         };
-        self.differing(account, later, first).into_iter().map(named).collect()
+        let differing = if later == first { Vec::new() } else { self.differing(account, later, first) };
+        differing.into_iter().map(named).collect()
     }
 }

@@ -122,7 +122,7 @@ impl<'a> Item<'a> {
 
     /// The same with no allocation.
     #[inline]
-    pub(crate) fn entry_start(&self, later: Generation) -> Result<[u8; ENTRY_PREFIX_BYTES], Fault> {
+    pub fn entry_start(&self, later: Generation) -> Result<[u8; ENTRY_PREFIX_BYTES], Fault> {
         let mut prefix = [0; ENTRY_PREFIX_BYTES];
         let (account, generation) = prefix.split_at_mut(self.account_key.len());
         account.copy_from_slice(self.account_key);

@@ -47,6 +47,7 @@ pub use governance::holds::Holds;
 pub use governance::keyring::{Keyring, SigningKeys};
 pub use governance::schedule::{Reports, Scheduled};
 pub use governance::timing::Timing;
+pub use migration::account_run::AccountRun;
 pub use migration::backlog::Backlog;
 pub use migration::conversion::{Conversion, Converted, Converter};
 pub use migration::fold::{Folded, Job, Jobs, MAX_DEMANDED, PartialFold, Unfolded};

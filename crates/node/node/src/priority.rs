@@ -80,16 +80,12 @@ pub(crate) fn on_staging_threads(work: impl FnOnce() + Send) -> Duration {
 /// The name of the threads that try a pending upgrade. A panic on one of them ends only that trial.
 pub const TRIAL_THREAD: &str = "trial";
 
-/// The other cores are left to clients.
-pub(crate) fn trial_threads() -> usize {
-    (rayon::current_num_threads() / 2).max(1)
-}
-
-/// Runs a piece of a trial on threads that give way to blocks.
+/// Runs a piece of a trial on every core, on threads that give way to blocks.
 pub(crate) fn on_trial_threads<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
-        let builder =
-            ThreadPoolBuilder::new().num_threads(trial_threads()).thread_name(|_| TRIAL_THREAD.to_owned());
+        let builder = ThreadPoolBuilder::new()
+            .num_threads(rayon::current_num_threads())
+            .thread_name(|_| TRIAL_THREAD.to_owned());
         builder.start_handler(|_| give_way_to_blocks()).build().expect("threads can be started")
     });
     if is_simulating() { work() } else { POOL.install(work) }

@@ -1,12 +1,17 @@
 //! The running code and the pending code, and the conversion between them with its checks.
 
-use crate::undone::Undone;
+use crate::{notice::ITEM_WEIGHT, scan::Step, undone::Undone};
 use bytes::Bytes;
-use stepwise_engine::{Conversion, Converter, Fault, Inverse, State, Unfolded, item::Item};
-use stepwise_inspect::{Problem, UNCHECKED, UNCHECKED_RETURN, Upgrade, accepts, describe, unchecked_return};
-use stepwise_state::Range;
+use stepwise_engine::{
+    AccountRun, Conversion, Converter, Fault, Inverse, State, Unfolded, item::Item, misreading,
+    registers::Recount,
+};
+use stepwise_inspect::{
+    Item as Record, Problem, UNCHECKED, UNCHECKED_RETURN, Upgrade, accepts, describe, unchecked_return,
+};
+use stepwise_state::{Batch, Range};
 use stepwise_types::{Hash, account_in_words, api::TrialFinding, governance::Mode, reason::in_words};
-use stepwise_vm::Runtime;
+use stepwise_vm::{Instance, Runtime};
 
 /// The kind of an item that a chain would park or misread. No declaration accepts it.
 pub const FAILS: &str = "conversion-fails";
@@ -15,8 +20,8 @@ pub const FAILS: &str = "conversion-fails";
 const MAX_ENTRIES: usize = 1024;
 const MAX_BYTES: usize = 1 << 20;
 
-/// What reading and comparing an item weigh, beside its conversion.
-const ITEM_WEIGHT: u64 = 2_000;
+/// From this many entries on, it pays to convert them in runs.
+const MANY_ENTRIES: usize = 16;
 
 /// A header's or an entry's key and value.
 pub type Stored = (Vec<u8>, Bytes);
@@ -108,29 +113,78 @@ impl Candidate {
         TrialFinding { blocks: kind == FAILS || self.compares() && kind != UNCHECKED, kind, place, reason }
     }
 
+    pub fn finding_in(&self, account: &str, problem: Problem) -> TrialFinding {
+        self.finding(record_in_words(account, problem.key.as_deref()), problem)
+    }
+
     pub fn worker(&self) -> Result<Worker<'_>, Fault> {
         let converter = self.conversion.as_ref().map(Conversion::converter).transpose()?;
-        Ok(Worker { candidate: self, converter, weight: 0 })
+        Ok(Worker { candidate: self, converter, readers: None, weight: 0 })
     }
 
     /// The undeclared differences between some items of an account and their conversion.
     pub fn undeclared(
         &self,
         account: &str,
-        sides: [&[Stored]; 2],
-        is_whole: bool,
+        [old, new]: [&[Stored]; 2],
+        extent: Extent,
     ) -> Result<Vec<Problem>, Fault> {
+        Ok(self.differences(account, [&records(old)?, &records(new)?], extent))
+    }
+
+    fn differences(&self, account: &str, [old, new]: [&[Record]; 2], extent: Extent) -> Vec<Problem> {
         let mut found = Vec::new();
         if let Some(upgrade) = self.upgrade.as_ref().filter(|_| self.conversion.is_some()) {
-            let (old, new) = (records(sides[0])?, records(sides[1])?);
-            upgrade.compare(account, &old, &new, &mut |problem| found.push(problem));
-            if is_whole {
-                upgrade.check_added_fields(account, &new, &mut |problem| found.push(problem));
+            let report = &mut |problem: Problem| {
+                found.extend(Some(problem).filter(|it| !accepts(upgrade.accepted(), &it.kind)));
+            };
+            match extent {
+                Extent::PartOfFold => upgrade.compare_entries(account, old, new, report),
+                Extent::Items | Extent::Account => upgrade.compare(account, old, new, report),
             }
-            found.retain(|problem| !accepts(upgrade.accepted(), &problem.kind));
+            if extent == Extent::Account {
+                upgrade.check_added_fields(account, new, report);
+            }
         }
-        Ok(found)
+        found
     }
+
+    /// Holds `new` against `old`, whoever has converted it, and gives the old accounts that it lacks in the new layout.
+    pub fn check(
+        &self,
+        [old, new]: [&AccountRun; 2],
+        findings: &mut Vec<TrialFinding>,
+    ) -> Result<Vec<usize>, Fault> {
+        let (mut sides, mut unchecked) = ([Vec::new(), Vec::new()], Vec::new());
+        for account in 0..old.len() {
+            let header = old.header(account)?;
+            let is_converted = account < new.len()
+                && new.header(account)?.account_key == header.account_key
+                && new.has_layout(account, self.new.runtime.manifest().layout);
+            if !is_converted {
+                unchecked.push(account);
+                continue;
+            }
+            for (records, run) in sides.iter_mut().zip([old, new]) {
+                records.clear();
+                run.account(account).try_for_each(|item| item.map(|item| records.push(record(item))))?;
+            }
+            let id = header.account()?.0;
+            let problems = self.differences(id, [&sides[0], &sides[1]], Extent::Account);
+            findings.extend(problems.into_iter().map(|it| self.finding_in(id, it)));
+        }
+        Ok(unchecked)
+    }
+}
+
+/// How much of an account a comparison is given.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Extent {
+    Account,
+    /// Any of its items, or in a fold all.
+    Items,
+    /// Its old header and some entries.
+    PartOfFold,
 }
 
 /// What the author of the `new` code has declared, if both modules have a schema.
@@ -143,19 +197,74 @@ pub fn declared(state: &State, old: &Hash, new: &Hash) -> Result<Option<Upgrade>
 pub struct Worker<'a> {
     pub candidate: &'a Candidate,
     pub converter: Option<Converter>,
+    /// They are made when code that keeps the layout is first tried.
+    readers: Option<([Instance; 2], Recount)>,
     /// The work so far.
     pub weight: u64,
 }
 
 impl Worker<'_> {
-    /// Counts an item that needs no conversion.
-    pub fn pass_over(&mut self) {
-        self.weight += ITEM_WEIGHT;
+    /// Counts the work on some items, without that of the modules.
+    pub fn pass_over(&mut self, items: usize) {
+        self.weight += ITEM_WEIGHT * items as u64;
+    }
+
+    /// Tries whole accounts. Those that do not convert in a run are tried alone, which tells why.
+    pub fn try_run(&mut self, old: &AccountRun, step: &mut Step) -> Result<(), Fault> {
+        let (candidate, mut alone) = (self.candidate, Vec::from_iter(0..old.len()));
+        if let Some(converter) = self.converter.as_mut().filter(|_| candidate.undone.is_none()) {
+            let (weight, new) = converter.convert_accounts(old)?;
+            self.weight += weight + ITEM_WEIGHT * old.items();
+            alone = candidate.check([old, &new], &mut step.findings)?;
+        }
+        for account in alone {
+            let copy = |(_, key, value): (_, &[u8], _)| (key.to_vec(), Bytes::copy_from_slice(value));
+            let id = old.header(account)?.account()?.0;
+            let problems = self.try_items(id, &Vec::from_iter(old.stored(account).map(copy)))?;
+            step.findings.extend(problems.into_iter().map(|it| candidate.finding_in(id, it)));
+        }
+        step.items += old.items();
+        Ok(())
+    }
+
+    /// If they are converted forward, `old` must be a whole account.
+    pub fn try_items(&mut self, id: &str, old: &[Stored]) -> Result<Vec<Problem>, Fault> {
+        let candidate = self.candidate;
+        if let Some(undone) = &candidate.undone {
+            return undone.try_items(self, id, old);
+        }
+        if candidate.conversion.is_none() {
+            return self.misread(old).map(Vec::from_iter);
+        }
+        match self.convert(old)? {
+            Ok(new) => candidate.undeclared(id, [old, &new], Extent::Account),
+            Err(failure) => Ok(vec![failure]),
+        }
+    }
+
+    /// The first of some items that code of the same layout misreads.
+    fn misread(&mut self, items: &[Stored]) -> Result<Option<Problem>, Fault> {
+        self.pass_over(items.len());
+        let Candidate { old, new, .. } = self.candidate;
+        let (readers, recount) = match &mut self.readers {
+            Some(readers) => readers,
+            none => none.insert((
+                [old.runtime.instance()?, new.runtime.instance()?],
+                Recount::new(&old.definers, &new.runtime)?,
+            )),
+        };
+        for item in items.iter().map(item) {
+            let item = item?;
+            if let Some(reason) = misreading(readers, recount, &item)? {
+                return Ok(Some(failure(item.entry, reason)));
+            }
+        }
+        Ok(None)
     }
 
     /// Converts items of one account, as a chain would. For a fold they must be its header and all its entries.
     pub fn convert(&mut self, old: &[Stored]) -> Result<Result<Vec<Stored>, Problem>, Fault> {
-        self.weight += ITEM_WEIGHT * old.len() as u64;
+        self.pass_over(old.len());
         let Some(converter) = &mut self.converter else { return Ok(Ok(old.to_vec())) };
         if let Some((header, entries)) = old.split_first().filter(|_| self.candidate.folds()) {
             let (weight, folded) = converter.fold(&item(header)?, entries, u64::MAX)?;
@@ -168,8 +277,19 @@ impl Worker<'_> {
                 Err(Unfolded::Large) => unreachable!("there is no limit"),
             });
         }
-        let mut new = Vec::with_capacity(old.len());
-        for stored in old {
+        let (mut new, mut entries) = (Vec::with_capacity(old.len()), Batch::default());
+        if old.len() > MANY_ENTRIES {
+            old[1..].iter().for_each(|(key, value)| entries.push(key, value));
+            let weight;
+            (weight, entries) = converter.convert_batch(Range::Entries, &entries)?;
+            self.weight += weight;
+        }
+        let ahead = [None].into_iter().chain(entries.into_items().map(Some)).chain(std::iter::repeat(None));
+        for (stored, ahead) in old.iter().zip(ahead) {
+            if let Some(converted) = ahead.filter(|it| it.1 != stored.1) {
+                new.push(converted);
+                continue;
+            }
             let (item, mut value) = (item(stored)?, Vec::with_capacity(stored.1.len() + 32));
             let converted = converter.convert(&item, &mut value)?;
             self.weight += converted.weight;
@@ -207,7 +327,7 @@ impl Room {
 }
 
 /// Only a header's key is as short as a hash.
-pub fn range_of(key: &[u8]) -> Range {
+fn range_of(key: &[u8]) -> Range {
     if key.len() == size_of::<Hash>() { Range::Headers } else { Range::Entries }
 }
 
@@ -215,11 +335,12 @@ pub fn item((key, value): &Stored) -> Result<Item<'_>, Fault> {
     Item::parse(range_of(key), key, value)
 }
 
-pub fn records(items: &[Stored]) -> Result<Vec<stepwise_inspect::Item<'_>>, Fault> {
-    items
-        .iter()
-        .map(|it| item(it).map(|it| stepwise_inspect::Item { key: it.entry, body: it.body }))
-        .collect()
+pub fn records(items: &[Stored]) -> Result<Vec<Record<'_>>, Fault> {
+    items.iter().map(|it| item(it).map(record)).collect()
+}
+
+fn record(item: Item<'_>) -> Record<'_> {
+    Record { key: item.entry, body: item.body }
 }
 
 /// Names an account, or one of its entries.

@@ -3,26 +3,31 @@
 //! Only the running code's writes are kept. The candidate reads their conversion, so each of its calls starts from
 //! the real ledger, and one difference never causes another.
 
-use crate::candidate::{Room, Stored, Worker, item, range_of};
+use crate::candidate::{Extent, Room, Stored, Worker, item};
 use bytes::Bytes;
 use std::{
     borrow::Cow,
-    cell::RefCell,
-    collections::BTreeMap,
+    collections::{BTreeMap, HashMap},
     ops::Bound::{Excluded, Unbounded},
 };
 use stepwise_engine::{
     Fault,
-    item::{account_key, entry_value, header_value},
+    item::{ENTRY_PREFIX_BYTES, Item, account_key, entry_value, header_value},
     registers::{Books, Effects},
 };
 use stepwise_inspect::Problem;
 use stepwise_state::{Range, Tree};
-use stepwise_types::Layout;
+use stepwise_types::{Hash, Layout};
 use stepwise_vm::{
     Abort, Block, Failure, Ledger, PlaceRef, Writes,
     abi::{Register, Request},
 };
+
+/// What was read or converted for earlier calls is forgotten once it has about this many bytes.
+const REMEMBERED_BYTES: usize = 32 << 20;
+
+/// What a record takes in memory beside its value.
+const RECORD_BYTES: usize = 150;
 
 /// An entry's sub-key, or nothing for the header.
 pub type SubKey = Option<Vec<u8>>;
@@ -49,162 +54,226 @@ pub struct Fork {
     tree: Tree,
     layout: Layout,
     pub block: Block,
-    written: BTreeMap<Vec<u8>, Option<Bytes>>,
-    pub books: RefCell<Books>,
+    /// The place of each account that a call has named.
+    places: HashMap<String, usize>,
+    accounts: Vec<Account>,
+    remembered_bytes: usize,
+    pub books: Books,
 }
 
-impl Fork {
-    pub fn new(tree: Tree, layout: Layout, block: Block) -> Self {
-        Self { tree, layout, block, written: BTreeMap::new(), books: RefCell::default() }
+/// One account, as the running code has left it.
+struct Account {
+    key: Hash,
+    header: Option<Bytes>,
+    /// The stored values of the entries that calls wrote, by their whole keys.
+    written: BTreeMap<Vec<u8>, Option<Bytes>>,
+    /// In a fold, its entries before the block, or nothing if it is large.
+    stored: Option<Option<Vec<Stored>>>,
+    /// The conversions of some of its records. In a fold it has all or none.
+    converted: Bodies,
+}
+
+impl Account {
+    fn header(&self) -> Result<Option<Item<'_>>, Fault> {
+        self.header.as_ref().map(|value| Item::parse(Range::Headers, &self.key.0, value)).transpose()
     }
 
-    pub fn write(&mut self, writes: &Writes) -> Result<(), Fault> {
-        for (place, body) in writes {
-            let (id, key) = (&place.account, account_key(&place.account).0.to_vec());
-            // The settings get their empty header with their first entry.
-            let header =
-                self.get(key.clone())?.unwrap_or_else(|| (key, header_value(self.layout, 0, id, &[]).into()));
-            let (prefix, (_, generation)) = (item(&header)?.entry_prefix(0)?, item(&header)?.account()?);
-            let (key, value) = match &place.entry {
-                Some(sub_key) => {
-                    ([&prefix[..], sub_key].concat(), body.as_ref().map(|it| entry_value(self.layout, it)))
-                }
-                None => {
-                    (header.0.clone(), body.as_ref().map(|it| header_value(self.layout, generation, id, it)))
-                }
-            };
-            self.written.extend([(header.0, Some(header.1)), (key, value.map(Bytes::from))]);
-        }
-        Ok(())
+    /// The whole key of an entry, if there is a header.
+    fn key_of(&self, sub_key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
+        self.header()?.map(|header| Ok([&header.entry_start(0)?, sub_key].concat())).transpose()
     }
 
-    fn get(&self, key: Vec<u8>) -> Result<Option<Stored>, Fault> {
-        let value = match self.written.get(&key) {
-            Some(written) => written.clone(),
-            None => self.tree.get(range_of(&key), &key)?,
-        };
+    fn record(&self, tree: &Tree, sub_key: Option<&[u8]>) -> Result<Option<Stored>, Fault> {
+        let Some(sub_key) = sub_key else { return Ok(self.header.clone().map(|it| (self.key.0.into(), it))) };
+        let Some(key) = self.key_of(sub_key)? else { return Ok(None) };
+        let value = self.written.get(&key).cloned().map_or_else(|| tree.get(Range::Entries, &key), Ok)?;
         Ok(value.map(|value| (key, value)))
     }
 
-    pub fn record(&self, account: &str, sub_key: Option<&[u8]>) -> Result<Option<Stored>, Fault> {
-        match (self.get(account_key(account).0.to_vec())?, sub_key) {
-            (Some(header), Some(sub_key)) => {
-                self.get([&item(&header)?.entry_prefix(0)?[..], sub_key].concat())
-            }
-            (header, _) => Ok(header),
-        }
+    fn written_after(&self, key: &[u8]) -> impl Iterator<Item = Stored> {
+        let later = self.written.range::<[u8], _>((Excluded(key), Unbounded));
+        later.filter_map(|(key, value)| Some((key.clone(), value.clone()?)))
     }
 
-    fn written_under<'a>(&'a self, prefix: &'a [u8], from: Vec<u8>) -> impl Iterator<Item = Stored> {
-        let own = self.written.range(from..).take_while(|(key, _)| key.starts_with(prefix));
-        own.filter_map(|(key, value)| Some((key.clone(), value.clone()?)))
-    }
-
-    fn next_entry(&self, account: &str, after: &[u8]) -> Result<Option<Stored>, Fault> {
-        let Some(header) = self.record(account, None)? else { return Ok(None) };
-        let prefix = item(&header)?.entry_prefix(0)?;
-        let start = [&prefix[..], after].concat();
+    fn next_entry(&self, tree: &Tree, after: &[u8]) -> Result<Option<Stored>, Fault> {
+        let Some(start) = self.key_of(after)? else { return Ok(None) };
         let is_next = |key: &Vec<u8>| *key != start && !self.written.contains_key(key);
-        let mut stored = self.tree.items(Range::Entries, &start);
+        let mut stored = tree.items(Range::Entries, &start);
         let stored = stored.find(|it| it.as_ref().map_or(true, |(key, _)| is_next(key))).transpose()?;
-        let written = self.written_under(&prefix, start.clone()).find(|(key, _)| *key != start);
-        Ok(stored.filter(|(key, _)| key.starts_with(&prefix)).into_iter().chain(written).min())
+        let stored = stored.filter(|(key, _)| key.starts_with(&start[..ENTRY_PREFIX_BYTES]));
+        Ok(stored.into_iter().chain(self.written_after(&start).next()).min())
     }
 
-    /// An account's header and entries, unless it is large.
-    fn account(&self, account: &str) -> Result<Vec<Stored>, Stopped> {
-        let Some(header) = self.record(account, None)? else { return Ok(Vec::new()) };
-        let (prefix, mut items, mut room) = (item(&header)?.entry_prefix(0)?, vec![header], Room::default());
-        self.tree.scan_under(Range::Entries, &prefix, |key, value| {
-            let is_current = !self.written.contains_key(key);
-            items.extend(is_current.then(|| (key.to_vec(), Bytes::copy_from_slice(value))));
-            room.take(value)
-        })?;
-        items.extend(self.written_under(&prefix, prefix.clone()).take_while(|(_, value)| room.take(value)));
+    /// Its header and entries, unless it is large.
+    fn whole(&mut self, tree: &Tree) -> Result<Vec<Stored>, Stopped> {
+        let Some((header, prefix)) = self.record(tree, None)?.zip(self.key_of(&[])?) else {
+            return Ok(Vec::new());
+        };
+        if self.stored.is_none() {
+            let (mut entries, mut room) = (Vec::new(), Room::default());
+            tree.scan_under(Range::Entries, &prefix, |key, value| {
+                entries.push((key.to_vec(), Bytes::copy_from_slice(value)));
+                room.take(value)
+            })?;
+            self.stored = Some((!room.is_exceeded()).then_some(entries));
+        }
+        let stored = self.stored.iter().flatten().next().ok_or(Stopped::Waits)?;
+        let (kept, mut room) =
+            (stored.iter().filter(|it| !self.written.contains_key(&it.0)), Room::default());
+        let entries = kept.cloned().chain(self.written_after(&prefix)).take_while(|it| room.take(&it.1));
+        let mut items = Vec::from_iter([header].into_iter().chain(entries));
         items.sort();
         if room.is_exceeded() { Err(Stopped::Waits) } else { Ok(items) }
     }
 }
 
+impl Fork {
+    pub fn new(tree: Tree, layout: Layout, block: Block) -> Self {
+        let (places, accounts, books) = Default::default();
+        Self { tree, layout, block, places, accounts, remembered_bytes: 0, books }
+    }
+
+    #[inline]
+    fn account(&mut self, id: &str) -> Result<(&mut Account, &Tree), Fault> {
+        let place = match self.places.get(id) {
+            Some(place) => *place,
+            None => {
+                let (key, (written, stored, converted)) = (account_key(id), Default::default());
+                let header = self.tree.get(Range::Headers, &key.0)?;
+                self.remembered_bytes += header.as_ref().map_or(0, Bytes::len);
+                self.places.insert(id.to_owned(), self.accounts.len());
+                self.accounts.push(Account { key, header, written, stored, converted });
+                self.accounts.len() - 1
+            }
+        };
+        Ok((&mut self.accounts[place], &self.tree))
+    }
+
+    /// Bounds its memory, between two calls.
+    pub fn tidy(&mut self) {
+        if self.remembered_bytes > REMEMBERED_BYTES {
+            self.accounts.iter_mut().for_each(|it| (it.stored, it.converted) = Default::default());
+            self.remembered_bytes = 0;
+        }
+    }
+
+    pub fn write(&mut self, writes: &Writes, folds: bool) -> Result<(), Fault> {
+        for (place, body) in writes {
+            let (id, layout) = (&place.account, self.layout);
+            let (account, _) = self.account(id)?;
+            match folds {
+                true => account.converted.clear(),
+                false => _ = account.converted.remove(&place.entry),
+            }
+            let generation = account.header()?.map_or(Ok(0), |header| header.account().map(|it| it.1))?;
+            let header = |body: &[u8]| Bytes::from(header_value(layout, generation, id, body));
+            match &place.entry {
+                None => account.header = body.as_deref().map(header),
+                Some(sub_key) => {
+                    // The settings get their empty header with their first entry.
+                    account.header.get_or_insert_with(|| header(&[]));
+                    let value = body.as_ref().map(|body| entry_value(layout, body).into());
+                    account.written.extend(account.key_of(sub_key)?.map(|key| (key, value)));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn record(&mut self, account: &str, sub_key: Option<&[u8]>) -> Result<Option<Stored>, Fault> {
+        let (account, tree) = self.account(account)?;
+        account.record(tree, sub_key)
+    }
+
+    /// The records of an account with these keys or, in a fold, all of them, as the candidate would read them.
+    pub fn converted(&mut self, worker: &mut Worker, id: &str, keys: &[SubKey]) -> Result<Bodies, Stopped> {
+        let folds = worker.candidate.folds();
+        let known = self.convert(worker, id, keys, None)?;
+        let wanted = keys.iter().filter_map(|key| Some((key.clone(), known.get(key)?.clone())));
+        Ok(if folds { known.clone() } else { wanted.collect() })
+    }
+
+    /// The account's conversions, with those records among them. If it is to collect the `undeclared` differences,
+    /// it converts them anew.
+    pub fn convert(
+        &mut self,
+        worker: &mut Worker,
+        id: &str,
+        keys: &[SubKey],
+        undeclared: Option<&mut Vec<Problem>>,
+    ) -> Result<&Bodies, Stopped> {
+        let ((account, tree), candidate) = (self.account(id)?, worker.candidate);
+        let old = match candidate.folds() {
+            true if undeclared.is_none() && !account.converted.is_empty() => Vec::new(),
+            true => account.whole(tree)?,
+            false => {
+                let due =
+                    keys.iter().filter(|key| undeclared.is_some() || !account.converted.contains_key(key));
+                due.filter_map(|key| account.record(tree, key.as_deref()).transpose())
+                    .collect::<Result<_, _>>()?
+            }
+        };
+        if !old.is_empty() {
+            let new = worker.convert(&old)?.map_err(|failure| Stopped::Failed(id.to_owned(), failure))?;
+            if let Some(undeclared) = undeclared {
+                let extent = if candidate.folds() { Extent::Account } else { Extent::Items };
+                undeclared.extend(candidate.undeclared(id, [&old, &new], extent)?);
+            }
+            for stored in &new {
+                let Item { entry, body, .. } = item(stored)?;
+                account.converted.insert(entry.map(<[u8]>::to_vec), stored.1.slice_ref(body));
+            }
+            self.remembered_bytes +=
+                old.iter().chain(&new).map(|it| RECORD_BYTES + it.1.len()).sum::<usize>();
+        }
+        Ok(&self.account(id)?.0.converted)
+    }
+}
+
 /// A fork as one module reads it.
 pub struct View<'a, 'c> {
-    fork: &'a Fork,
+    fork: &'a mut Fork,
     /// Absent for the running code.
     worker: Option<&'a mut Worker<'c>>,
-    /// The accounts that a fold has converted.
-    folded: BTreeMap<String, Bodies>,
+    /// What it has read last.
+    body: Option<Bytes>,
     /// Why it stopped a call.
     pub stopped: Option<Stopped>,
-    /// If present, it collects the undeclared differences in what it converts.
-    pub undeclared: Option<Vec<Problem>>,
 }
 
 impl<'a, 'c> View<'a, 'c> {
-    pub fn new(fork: &'a Fork, worker: Option<&'a mut Worker<'c>>) -> Self {
-        Self { fork, worker, folded: BTreeMap::new(), stopped: None, undeclared: None }
+    pub fn new(fork: &'a mut Fork, worker: Option<&'a mut Worker<'c>>) -> Self {
+        Self { fork, worker, body: None, stopped: None }
     }
 
     /// A call's failure, if one of its guards does not hold.
-    pub fn judge(&self, effects: &Effects) -> Result<Option<Failure>, Fault> {
-        Ok(self.fork.books.borrow_mut().judge(&self.fork.tree, effects)?.1)
-    }
-
-    /// The records of an account with these keys or, in a fold, all of them.
-    pub fn bodies<'k>(
-        &mut self,
-        account: &str,
-        keys: impl Iterator<Item = &'k SubKey>,
-    ) -> Result<Bodies, Stopped> {
-        if let Some(all) = self.folded(account)? {
-            return Ok(all.clone());
-        }
-        let stored = keys.filter_map(|key| self.fork.record(account, key.as_deref()).transpose());
-        self.convert(account, stored.collect::<Result<_, _>>()?)
-    }
-
-    fn folded(&mut self, account: &str) -> Result<Option<&Bodies>, Stopped> {
-        if self.worker.as_ref().is_some_and(|it| it.candidate.folds()) && !self.folded.contains_key(account) {
-            let bodies = self.convert(account, self.fork.account(account)?)?;
-            self.folded.insert(account.to_owned(), bodies);
-        }
-        Ok(self.folded.get(account))
-    }
-
-    fn convert(&mut self, account: &str, mut items: Vec<Stored>) -> Result<Bodies, Stopped> {
-        if let Some(worker) = &mut self.worker {
-            let new =
-                worker.convert(&items)?.map_err(|failure| Stopped::Failed(account.to_owned(), failure))?;
-            if let Some(undeclared) = &mut self.undeclared {
-                undeclared.extend(worker.candidate.undeclared(
-                    account,
-                    [&items, &new],
-                    worker.candidate.folds(),
-                )?);
-            }
-            items = new;
-        }
-        let body =
-            |stored| Ok(item(stored).map(|it| (it.entry.map(<[u8]>::to_vec), stored.1.slice_ref(it.body)))?);
-        items.iter().map(body).collect()
+    pub fn judge(&mut self, effects: &Effects) -> Result<Option<Failure>, Fault> {
+        Ok(self.fork.books.judge(&self.fork.tree, effects)?.1)
     }
 
     fn body(&mut self, PlaceRef { account, entry }: PlaceRef<'_>) -> Result<Option<Bytes>, Stopped> {
-        let key = entry.map(<[u8]>::to_vec);
-        match self.folded(account)? {
-            Some(all) => Ok(all.get(&key).cloned()),
-            None => Ok(self.bodies(account, [&key].into_iter())?.remove(&key)),
+        match &mut self.worker {
+            Some(worker) => {
+                let key = [entry.map(<[u8]>::to_vec)];
+                Ok(self.fork.convert(worker, account, &key, None)?.get(&key[0]).cloned())
+            }
+            None => {
+                let stored = self.fork.record(account, entry)?;
+                Ok(stored.map(|stored| item(&stored).map(|it| stored.1.slice_ref(it.body))).transpose()?)
+            }
         }
     }
 
     fn next(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Stopped> {
-        let next = match self.folded(account)? {
-            Some(all) => {
-                let mut later = all.range((Excluded(Some(after.to_vec())), Unbounded));
-                later.next().map(|(key, body)| (key.clone(), body.clone()))
-            }
-            None => self.convert(account, Vec::from_iter(self.fork.next_entry(account, after)?))?.pop_first(),
-        };
-        Ok(next.and_then(|(key, body)| Some((key?, body))))
+        if let Some(worker) = self.worker.as_mut().filter(|it| it.candidate.folds()) {
+            let all = self.fork.convert(worker, account, &[], None)?;
+            let next = all.range((Excluded(Some(after.to_vec())), Unbounded)).next();
+            return Ok(next.and_then(|(key, body)| Some((key.clone()?, body.clone()))));
+        }
+        let (own, tree) = self.fork.account(account)?;
+        let Some((key, _)) = own.next_entry(tree, after)? else { return Ok(None) };
+        let entry = &key[ENTRY_PREFIX_BYTES..];
+        Ok(self.body(PlaceRef { account, entry: Some(entry) })?.map(|body| (entry.to_vec(), body)))
     }
 
     fn stop(&mut self, why: Stopped) -> Abort {
@@ -215,7 +284,8 @@ impl<'a, 'c> View<'a, 'c> {
 
 impl Ledger for View<'_, '_> {
     fn get(&mut self, place: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Abort> {
-        self.body(place).map(|body| body.map(|it| Vec::from(it).into())).map_err(|why| self.stop(why))
+        self.body = self.body(place).map_err(|why| self.stop(why))?;
+        Ok(self.body.as_deref().map(Cow::Borrowed))
     }
 
     fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {
@@ -227,7 +297,7 @@ impl Ledger for View<'_, '_> {
         if conversion.is_some_and(|it| it.builds(register.number)) {
             return Err(self.stop(Stopped::Waits));
         }
-        let answer = self.fork.books.borrow_mut().answer(&self.fork.tree, register, request);
+        let answer = self.fork.books.answer(&self.fork.tree, register, request);
         answer.map(|(_, answer)| answer).map_err(|fault| self.stop(fault.into()))
     }
 

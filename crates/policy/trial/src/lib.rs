@@ -6,6 +6,7 @@
 
 mod candidate;
 mod fork;
+mod large;
 mod log;
 pub mod notice;
 mod repair;
@@ -18,17 +19,25 @@ pub use repair::objection_to_repair;
 
 use candidate::Candidate;
 use rayon::prelude::*;
-use scan::Lane;
+use scan::{Lane, Step};
 use shadow::Shadow;
 use stepwise_engine::{Fault, State};
 use stepwise_inspect::UNCHECKED_RETURN;
 use stepwise_types::{Block, api::TrialCoverage, postings::Postings};
+
+/// What the first piece of the full trial weighs, which is a few milliseconds of one core.
+const FIRST_PIECE: u64 = 8_000_000;
+
+/// Pieces double up to this. So a first verdict comes at once, and a large ledger pays little for the gaps between them.
+const LARGEST_PIECE: u64 = 16 * FIRST_PIECE;
 
 /// One node's trial of one pending upgrade.
 pub struct Trial {
     candidate: Candidate,
     log: Log,
     lanes: Vec<Lane>,
+    /// The weight of the next piece.
+    piece: u64,
     shadow: Option<Shadow>,
 }
 
@@ -40,8 +49,8 @@ impl Trial {
         if log.findings.iter().all(|it| it.kind != UNCHECKED_RETURN) {
             candidate.unchecked_return(state)?.into_iter().for_each(|finding| log.add(finding));
         }
-        let lanes = (0..scan::LANES).map(|_| Lane::default()).collect();
-        let mut trial = Self { candidate, log, lanes, shadow: None };
+        let lanes = log.cursors.iter().map(|it| Lane::at(state.tree(), it)).collect::<Result<_, _>>()?;
+        let mut trial = Self { candidate, log, lanes, piece: FIRST_PIECE, shadow: None };
         trial.count_items(state);
         Ok(trial)
     }
@@ -57,15 +66,29 @@ impl Trial {
         TrialCoverage { items, ..self.log.coverage }
     }
 
-    /// Converts a few thousand more items of the `latest` state, on the threads of the current pool.
+    /// Tries some more items of the `latest` state, on the threads of the current pool. One of those meanwhile
+    /// repeats calls, if any wait.
     pub fn convert_some(&mut self, latest: &State) -> Result<(), Fault> {
-        let Self { candidate, log, lanes, .. } = self;
-        let steps = lanes.par_iter_mut().zip(&mut log.cursors[..]);
-        let steps = steps.map(|(lane, cursor)| lane.step(candidate, latest.tree(), cursor));
-        for (items, findings) in steps.collect::<Result<Vec<_>, _>>()? {
+        let Self { candidate, log, lanes, piece, shadow } = self;
+        let mut cursors = log.cursors;
+        let mut open =
+            Vec::from_iter(lanes.iter_mut().zip(&mut cursors).map(|(it, at)| (it.claim(at), it, at)));
+        let claims = u128::from(open.iter().map(|it| it.0).sum::<u64>().max(1));
+        // The longest step starts first.
+        open.sort_by_key(|it| std::cmp::Reverse(it.0));
+        let step = |(claim, lane, cursor): (u64, &mut Lane, _)| {
+            let weight = u128::from(*piece) * u128::from(claim) / claims;
+            lane.step(candidate, latest.tree(), cursor, weight as u64)
+        };
+        let (shadowed, steps) = rayon::join(
+            || Self::repeat(shadow, candidate, log, *piece / 4),
+            || open.into_par_iter().with_max_len(1).map(step).collect::<Result<Vec<_>, _>>(),
+        );
+        for Step { items, findings } in shadowed.and(steps)? {
             log.coverage.items += items;
             findings.into_iter().for_each(|finding| log.add(finding));
         }
+        (log.cursors, *piece) = (cursors, LARGEST_PIECE.min(2 * *piece));
         self.count_items(latest);
         Ok(())
     }
@@ -73,7 +96,8 @@ impl Trial {
     fn count_items(&mut self, latest: &State) {
         let Log { coverage, cursors, .. } = &mut self.log;
         coverage.complete = cursors.iter().all(Option::is_none);
-        coverage.total_items = if coverage.complete { coverage.items } else { notice::size(latest).items };
+        coverage.total_items =
+            if coverage.complete { coverage.items } else { notice::size(latest.tree()).items };
     }
 
     /// Whether a block's calls are still being repeated.
@@ -88,9 +112,19 @@ impl Trial {
 
     /// Repeats a few hundred more calls of that block.
     pub fn shadow_some(&mut self) -> Result<(), Fault> {
-        let Some(mut shadow) = self.shadow.take() else { return Ok(()) };
-        if !shadow.step(&self.candidate, &mut self.log)? {
-            self.shadow = Some(shadow);
+        Self::repeat(&mut self.shadow, &self.candidate, &mut self.log, 0)
+    }
+
+    /// Takes one step of the shadow run, or as many as fit the `weight`.
+    fn repeat(
+        shadow: &mut Option<Shadow>,
+        candidate: &Candidate,
+        log: &mut Log,
+        weight: u64,
+    ) -> Result<(), Fault> {
+        for _ in 0..(weight / shadow::STEP_WEIGHT).max(1) {
+            let Some(mut begun) = shadow.take() else { break };
+            *shadow = (!begun.step(candidate, log)?).then_some(begun);
         }
         Ok(())
     }

@@ -1,8 +1,9 @@
 //! How a trial fits into an upgrade's notice.
 
+use std::time::Duration;
 use stepwise_engine::{Pending, State};
-use stepwise_state::{Range, Totals};
-use stepwise_types::{api::TrialCoverage, governance::Mode};
+use stepwise_state::{Range, Totals, Tree};
+use stepwise_types::{Params, api::TrialCoverage, governance::Mode};
 
 /// Where a report cannot be withdrawn, it also waits for this many shadowed blocks, while as many are left.
 const SHADOWED_BLOCKS: u64 = 20;
@@ -10,9 +11,22 @@ const SHADOWED_BLOCKS: u64 = 20;
 /// The blocks for the upload, for compiling, and for a report to reach the chain.
 const SPARE_BLOCKS: u64 = 3;
 
-/// The time that passes for an item on one thread, and for a byte on the disk, if half of all time is idle.
-const ITEM_NANOSECONDS: u64 = 8_000;
-const BYTE_NANOSECONDS: u64 = 16;
+/// What reading and comparing an item weigh, beside its conversion and its bytes.
+pub(crate) const ITEM_WEIGHT: u64 = 500;
+
+/// What an item's conversion weighs where the module is unknown. It is that of Marrow's fold.
+const USUAL_CONVERSION: u64 = 1_100;
+
+/// A unit of a trial's weight takes as long as this many of a call's.
+const CALL_UNITS: u128 = 4;
+
+/// The weight of calls that the minimum machine is taken to run in a second, whatever the capacity: at least half a core's,
+/// and at most that of the eight cores which a trial is sure to use.
+const SLOWEST: u128 = 1_000_000_000;
+const FASTEST: u128 = 16_000_000_000;
+
+/// What its disk reads in a second.
+const DISK_BYTES: u64 = 125 << 20;
 
 /// Whether an upgrade is pending, with its code, that gets a full trial.
 pub fn has_trial(state: &State) -> bool {
@@ -43,15 +57,35 @@ fn awaits_shadow(state: &State, covered: TrialCoverage) -> bool {
         && system.pending.iter().all(has_time)
 }
 
-/// About how many blocks of notice a trial of every item needs on so many threads, so that its result still counts.
-pub fn blocks_for_trial(state: &State, threads: usize) -> u64 {
-    let (Totals { items, bytes }, params) = (size(state), state.params());
-    let threads = threads.clamp(1, crate::scan::LANES) as u64;
-    let milliseconds = (items * ITEM_NANOSECONDS / threads + bytes * BYTE_NANOSECONDS) / 1_000_000;
-    milliseconds / params.block_time_ms.max(1) + SPARE_BLOCKS + params.lead_blocks
+/// About how many blocks of notice a usual module needs, so that the result of the minimum machine's trial still counts.
+pub fn blocks_for_trial(state: &State) -> u64 {
+    blocks_for(time_for_trial(state, size(state.tree()).items * USUAL_CONVERSION), state.params())
 }
 
-pub(crate) fn size(state: &State) -> Totals {
-    let [headers, entries] = [Range::Headers, Range::Entries].map(|range| state.tree().totals(range));
+/// The same for a trial that takes this `time`.
+pub fn blocks_for(time: Duration, params: &Params) -> u64 {
+    time.as_millis() as u64 / params.block_time_ms.max(1) + SPARE_BLOCKS + params.lead_blocks
+}
+
+/// About how long a full trial takes on the minimum machine, if all its `conversions` together have this weight.
+///
+/// That machine runs a full block in half the budget. Blocks, clients and the shadow run take half of its time.
+pub fn time_for_trial(state: &State, conversions: u64) -> Duration {
+    let (size, budget_ms) = (size(state.tree()), u128::from(state.params().budget_ms.max(1)));
+    let speed = (u128::from(state.limits().calls) * 2_000 / budget_ms).clamp(SLOWEST, FASTEST);
+    let computing = u128::from(weight(size, conversions)) * CALL_UNITS * 2_000 / speed;
+    Duration::from_millis(computing as u64 + size.bytes / (DISK_BYTES / 1_000))
+}
+
+fn weight(Totals { items, bytes }: Totals, conversions: u64) -> u64 {
+    conversions.saturating_add(items * ITEM_WEIGHT + bytes)
+}
+
+pub(crate) fn usual_weight(size: Totals) -> u64 {
+    weight(size, size.items * USUAL_CONVERSION)
+}
+
+pub(crate) fn size(tree: &Tree) -> Totals {
+    let [headers, entries] = [Range::Headers, Range::Entries].map(|range| tree.totals(range));
     Totals { items: headers.items + entries.items, bytes: headers.bytes + entries.bytes }
 }

@@ -1,8 +1,8 @@
 //! The trial of a repair, which converts only what the modules before it fail on. So it is tried on the parked items.
 
 use crate::{
-    candidate::{Candidate, FAILS, declared, item, record_in_words},
-    scan,
+    candidate::{Candidate, Extent, FAILS, declared, item},
+    large,
 };
 use stepwise_engine::{Conversion, Fault, Parked, State, item::account_key};
 use stepwise_state::Range;
@@ -31,20 +31,19 @@ pub fn objection_to_repair(state: &State) -> Result<Option<String>, Fault> {
         let stored = |range, key: Vec<u8>| Ok::<_, Fault>(tree.get(range, &key)?.map(|value| (key, value)));
         let Some(header) = stored(Range::Headers, account_key(&account).0.into())? else { continue };
         let problems = if candidate.folds() {
-            scan::try_account(&mut worker, tree, &account, header)?
+            large::try_account(&mut worker, tree, &account, header)?
         } else {
             let old = match entry {
                 Some(key) => stored(Range::Entries, [item(&header)?.entry_prefix(0)?, key].concat())?,
                 None => Some(header),
             };
             match worker.convert(old.as_slice())? {
-                Ok(new) => candidate.undeclared(&account, [old.as_slice(), &new], false)?,
+                Ok(new) => candidate.undeclared(&account, [old.as_slice(), &new], Extent::Items)?,
                 Err(_) => continue,
             }
         };
         let findings = problems.into_iter().filter(|it| it.kind != FAILS);
-        let mut findings =
-            findings.map(|it| candidate.finding(record_in_words(&account, it.key.as_deref()), it));
+        let mut findings = findings.map(|it| candidate.finding_in(&account, it));
         if let Some(finding) = findings.find(|it| it.blocks) {
             return Ok(Some(Readiness::objection(finding)));
         }

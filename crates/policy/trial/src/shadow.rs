@@ -12,7 +12,8 @@ use crate::{
     candidate::{Candidate, Code, FAILS, Worker, record_in_words},
     fork::{Bodies, Fork, Stopped, SubKey, View},
 };
-use std::collections::{BTreeMap, BTreeSet};
+use bytes::Bytes;
+use std::collections::BTreeMap;
 use stepwise_engine::{
     Fault, Inverse, Reverter, State,
     registers::{Counter, Effects},
@@ -26,14 +27,14 @@ use stepwise_types::{
 use stepwise_vm::{Failure, Instance, Signer, Stop, Writes};
 
 /// About what one step weighs.
-const STEP_WEIGHT: u64 = 10_000_000;
+pub const STEP_WEIGHT: u64 = 10_000_000;
 
 /// What a call weighs beside its gas and its conversions.
 const CALL_WEIGHT: u64 = 20_000;
 
 /// What the conversions for one signer's calls may weigh in a block, and how much more for each call. Further calls
 /// are left out, so that a member with large accounts cannot make the run skip whole blocks.
-const SIGNER_WEIGHT: u64 = 10 * STEP_WEIGHT;
+const SIGNER_WEIGHT: u64 = 4 * STEP_WEIGHT;
 const SIGNER_WEIGHT_PER_CALL: u64 = 5 * CALL_WEIGHT;
 
 /// This only sizes the steps, so a rough figure will do.
@@ -129,6 +130,7 @@ impl Shadow {
                 return Ok(true);
             };
             worker.weight += CALL_WEIGHT;
+            self.fork.tidy();
             let share = self.shares.get(&call.member()).unwrap_or(&(SIGNER_WEIGHT as i64))
                 + SIGNER_WEIGHT_PER_CALL as i64;
             let start = worker.weight;
@@ -171,7 +173,7 @@ impl Shadow {
         call: &Call,
         has_share: bool,
     ) -> Result<Option<Vec<Problem>>, Stopped> {
-        let was = old.run(call, &mut View::new(&self.fork, None))?;
+        let was = old.run(call, &mut View::new(&mut self.fork, None))?;
         if let Err(failure) = &was {
             let broke_down = !matches!(failure, Failure::Rejected(_));
             let unconfirmed = Reason::Provisional.with(&[&""]);
@@ -184,8 +186,8 @@ impl Shadow {
         let is_tried = has_share && candidate.undone.is_none() && !call.is_retired_by(&candidate.new);
         let tried = is_tried.then(|| self.try_candidate(worker, new, call, &was));
         if let Ok(writes) = &was {
-            self.fork.write(writes)?;
-            self.fork.books.get_mut().keep(&old.effects);
+            self.fork.write(writes, candidate.folds())?;
+            self.fork.books.keep(&old.effects);
         }
         if let Some(undone) = &candidate.undone {
             let mut found = Vec::new();
@@ -202,54 +204,58 @@ impl Shadow {
             Err(outcome) => return Ok(Some(vec![outcome])),
         };
         let mut found = Vec::new();
-        for (account, (keys, written)) in written {
-            let mut after = View::new(&self.fork, Some(worker));
-            after.undeclared = Some(Vec::new());
-            let expected = after.bodies(&account, keys.iter())?;
-            let diverging = candidate.upgrade.iter().flat_map(|upgrade| {
-                upgrade.new_description().diverging(&account, &items(&expected), &items(&written))
-            });
-            found.extend(
-                after.undeclared.into_iter().flatten().chain(diverging).map(|it| within(&account, it)),
-            );
+        for Written { account, keys, bodies } in written {
+            let mut problems = Vec::new();
+            let all = self.fork.convert(worker, &account, &keys, Some(&mut problems))?;
+            let wanted = keys.iter().filter_map(|key| all.get_key_value(key));
+            let expected = if candidate.folds() { items(all) } else { items(wanted) };
+            if let Some(upgrade) = candidate.upgrade.as_ref() {
+                problems.extend(upgrade.new_description().diverging(&account, &expected, &items(&bodies)));
+            }
+            found.extend(problems.into_iter().map(|it| within(&account, it)));
         }
         Ok(Some(found))
     }
 
     /// What the candidate leaves in the records that either module writes, or how its outcome differs.
     fn try_candidate(
-        &self,
+        &mut self,
         worker: &mut Worker,
         new: &mut Runner,
         call: &Call,
         was: &Result<Writes, Failure>,
-    ) -> Result<Result<Written, Problem>, Stopped> {
-        let mut before = View::new(&self.fork, Some(worker));
-        let is = new.run(call, &mut before)?;
+    ) -> Result<Result<Vec<Written>, Problem>, Stopped> {
+        let is = new.run(call, &mut View::new(&mut self.fork, Some(worker)))?;
         let errors = [was, &is].map(|it| it.as_ref().err().map(Failure::to_string));
         if let Some(problem) = changed_outcome(errors[0].as_deref(), errors[1].as_deref()) {
             return Ok(Err(problem));
         }
-        let mut written = Written::new();
-        for (place, _) in was.iter().chain(&is).flatten() {
-            written.entry(place.account.clone()).or_default().0.insert(place.entry.clone());
-        }
-        for (account, (keys, bodies)) in &mut written {
-            *bodies = before.bodies(account, keys.iter())?;
+        let mut places = Vec::from_iter(was.iter().chain(&is).flatten().map(|(place, _)| place));
+        places.sort_unstable();
+        places.dedup();
+        let mut written = Vec::new();
+        for own in places.chunk_by(|one, other| one.account == other.account) {
+            let (account, keys) =
+                (own[0].account.clone(), Vec::from_iter(own.iter().map(|it| it.entry.clone())));
+            written.push(Written { bodies: self.fork.converted(worker, &account, &keys)?, account, keys });
         }
         for (place, body) in is.into_iter().flatten() {
-            let (_, bodies) = written.entry(place.account).or_default();
+            let own = written.partition_point(|it| it.account < place.account);
             match body {
-                Some(body) => bodies.insert(place.entry, body.into()),
-                None => bodies.remove(&place.entry),
+                Some(body) => written[own].bodies.insert(place.entry, body.into()),
+                None => written[own].bodies.remove(&place.entry),
             };
         }
         Ok(Ok(written))
     }
 }
 
-/// By account, the keys that either module wrote, and the candidate's records after its call.
-type Written = BTreeMap<String, (BTreeSet<SubKey>, Bodies)>;
+/// The keys that either module wrote in an account, and the candidate's records after its call.
+struct Written {
+    account: String,
+    keys: Vec<SubKey>,
+    bodies: Bodies,
+}
 
 impl Runner {
     /// Runs a call with the host's checks, as a block would.
@@ -284,8 +290,8 @@ fn stopped(stop: Stop, view: &mut View) -> Stopped {
     }
 }
 
-fn items(bodies: &Bodies) -> Vec<Item<'_>> {
-    bodies.iter().map(|(key, body)| Item { key: key.as_deref(), body }).collect()
+fn items<'a>(bodies: impl IntoIterator<Item = (&'a SubKey, &'a Bytes)>) -> Vec<Item<'a>> {
+    bodies.into_iter().map(|(key, body)| Item { key: key.as_deref(), body }).collect()
 }
 
 fn within(account: &str, problem: Problem) -> Problem {

@@ -34,7 +34,7 @@ impl Undone {
         let mut problems = Vec::new();
         for stored in items {
             if item(stored)?.layout != self.layout {
-                worker.pass_over();
+                worker.pass_over(1);
                 continue;
             }
             match worker.convert(slice::from_ref(stored))? {

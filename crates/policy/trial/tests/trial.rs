@@ -543,3 +543,28 @@ fn a_return_garbles_no_record_that_is_written_after_its_lock_height() {
     chain.idle_until(terms.height);
     assert_eq!(owner(&chain), before, "a return garbles a late record");
 }
+
+#[test]
+fn each_bad_item_among_many_sound_ones_is_found_once() {
+    for name in ["marrow-v2-trap-one", "marrow-v2-lose-cent", "marrow-v3-trap-one", "marrow-v3-lose-cent"] {
+        let mut accounts = accounts(6000, 1500);
+        for (at, (_, _, holds)) in accounts.iter_mut().enumerate().skip(1) {
+            holds.extend((0..at % 4).map(|hold| if at % 100 == 3 && hold == 1 { MARK } else { 5 }));
+        }
+        let items: usize = accounts.iter().map(|(_, _, holds)| 1 + holds.len()).sum();
+        let mut chain = chain_before(name, &accounts);
+        let mut trial = begin(&mut chain, &format!("faulty/{name}"));
+        convert_all(&mut trial, &chain);
+        assert_eq!((trial.coverage().items, trial.coverage().findings), (items as u64, 60), "{name}");
+    }
+}
+
+#[test]
+fn a_heavier_module_and_a_larger_ledger_need_a_longer_notice() {
+    let [small, large] = [10, 20_000].map(|count| Chain::new(&accounts(count, 0)).state);
+    let time = notice::time_for_trial;
+    assert!(time(&small, 0) < time(&large, 0) && time(&large, 0) < time(&large, 1 << 30));
+    let params = large.params();
+    assert!(notice::blocks_for(time(&large, 1 << 40), params) > notice::blocks_for_trial(&large));
+    assert!(notice::blocks_for_trial(&small) > params.lead_blocks);
+}

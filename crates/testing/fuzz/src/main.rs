@@ -5,6 +5,7 @@
 
 #![no_main]
 
+mod checks;
 mod disks;
 mod ledger;
 mod links;
@@ -42,7 +43,7 @@ struct Target {
     heap_mib: usize,
 }
 
-const TARGETS: [Target; 30] = [
+const TARGETS: [Target; 31] = [
     Target { name: "transaction", seeds: ledger::transactions, run: ledger::transaction, heap_mib: 4 },
     Target { name: "call", seeds: ledger::calls, run: ledger::call, heap_mib: 4 },
     Target { name: "block", seeds: ledger::blocks, run: ledger::block, heap_mib: 4 },
@@ -67,6 +68,7 @@ const TARGETS: [Target; 30] = [
     Target { name: "keys", seeds: text::key_texts, run: text::key_text, heap_mib: 2 },
     Target { name: "json", seeds: text::documents, run: text::json, heap_mib: 1 },
     Target { name: "trial", seeds: trial::inputs, run: trial::input, heap_mib: 64 },
+    Target { name: "checks", seeds: checks::cases, run: checks::case, heap_mib: 64 },
     Target { name: "module", seeds: wasm::modules, run: wasm::module, heap_mib: 64 },
     Target { name: "rewriter", seeds: wasm::recipes, run: wasm::rewriter, heap_mib: 64 },
     Target { name: "registers", seeds: registers::outputs, run: registers::output, heap_mib: 1 },

@@ -1,26 +1,14 @@
 //! What a validator's trial reads: a module's schema, the records that it compares, and its own stored log.
 
+use crate::checks::{Records, records};
 use std::sync::LazyLock;
 use stepwise_fixtures::ledger::{Chain, accounts, code};
 use stepwise_inspect::{Description, Expectations, Item, Upgrade, describe};
-use stepwise_state::Range;
 use stepwise_trial::Log;
 use stepwise_types::{encode, governance::Action};
 
-/// One account's records.
-type Records = Vec<(Option<Vec<u8>>, Vec<u8>)>;
-
 /// An account before and after the fold, and a log.
 static SAMPLE: LazyLock<([Records; 2], Log)> = LazyLock::new(|| {
-    let records = |chain: &Chain| {
-        let read = |range| {
-            chain.state.tree().items(range, &[]).map(Result::unwrap).map(move |(key, value)| {
-                let item = stepwise_engine::item::Item::parse(range, &key, &value).unwrap();
-                (item.entry.map(<[u8]>::to_vec), item.body.to_vec())
-            })
-        };
-        read(Range::Headers).chain(read(Range::Entries)).collect()
-    };
     let mut chain = Chain::on_v2(&accounts(1, 2));
     let before = records(&chain);
     chain.prepare("marrow-v3");

@@ -1,5 +1,6 @@
 //! A migration's replicated state: its cursor, counters and brakes.
 
+pub(crate) mod account_run;
 pub(crate) mod backlog;
 pub(crate) mod conversion;
 pub(crate) mod fold;

@@ -17,4 +17,5 @@ pub use leave::{Leave, Staying};
 pub use readiness::Preparation;
 pub use roster::{Contacts, Roster};
 pub use seat::Seating;
-pub use trials::{Trials, trial_notice_blocks};
+pub use stepwise_trial::notice::blocks_for_trial as trial_notice_blocks;
+pub use trials::Trials;

@@ -1,13 +1,7 @@
 //! Runs the full trial and the shadow run of a pending upgrade, between blocks.
 
 use super::coverage::Coverages;
-use crate::{
-    blocks::Jobs,
-    chain::Chain,
-    env::Env,
-    life::Life,
-    priority::{on_trial_threads, trial_threads},
-};
+use crate::{blocks::Jobs, chain::Chain, env::Env, life::Life, priority::on_trial_threads};
 use parking_lot::Mutex;
 use std::{
     collections::VecDeque,
@@ -32,11 +26,6 @@ const WAITING_BLOCKS: usize = 3;
 
 /// Lets other tasks in between two pieces of work, also where work takes no time.
 const PAUSE: Duration = Duration::from_millis(1);
-
-/// About how many blocks of notice this machine needs for a full trial.
-pub fn trial_notice_blocks(state: &State) -> u64 {
-    notice::blocks_for_trial(state, trial_threads())
-}
 
 /// This validator's objection to a pending repair. A panic is one, as in any trial.
 pub fn try_repair(state: &State) -> Result<Option<String>, Fault> {
@@ -195,7 +184,6 @@ fn piece(
     if let Some((parent, block, postings)) = block {
         trial.shadow(&parent, block, &postings);
     }
-    trial.shadow_some()?;
-    trial.convert_some(latest)?;
+    if trial.log().coverage.complete { trial.shadow_some() } else { trial.convert_some(latest) }?;
     Ok(trial)
 }

@@ -37,6 +37,9 @@ pub struct Converted {
     pub heaviest: Vec<Heavy>,
     /// The money before and after.
     pub totals: Totals,
+    /// The weight of all conversions.
+    #[serde(skip)]
+    pub(crate) weight: u64,
     /// The money in the items that it converted.
     #[serde(skip)]
     pub(crate) moved: Sums,
@@ -62,6 +65,7 @@ impl Converted {
     fn merge(&mut self, other: Self) {
         self.items += other.items;
         self.converted += other.converted;
+        self.weight += other.weight;
         self.failing.merge(other.failing);
         self.totals.merge(&other.totals);
         self.moved.merge(&other.moved);
@@ -273,6 +277,7 @@ impl<'a> Batch<'a> {
         failure: Option<String>,
         describe: impl Fn() -> (String, usize),
     ) -> Result<(), Error> {
+        self.report.weight += weight;
         if self.report.heaviest.get(HEAVIEST - 1).is_none_or(|last| weight > last.weight) {
             let (account, (item, bytes)) = (self.names.of(first)?.to_owned(), describe());
             let heaviest = vec![Heavy { account, item, bytes: bytes as u64, weight }];

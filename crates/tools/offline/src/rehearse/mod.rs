@@ -50,6 +50,7 @@ use std::{
 use stepwise_chain::{History, Retention, Snapshot, Source};
 use stepwise_engine::State;
 use stepwise_state::{Store, TOLERATED_PERCENT, Writing};
+use stepwise_trial::notice;
 use stepwise_types::{
     Genesis, Header, Params, Phase, Transaction,
     governance::{Ceiling, Mode},
@@ -198,6 +199,8 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         Outlook::of(&slots, &params);
     let untried = (pool.writes.submitted == 0)
         .then(|| "there was no traffic, so the blocks' times are those of the migration alone".to_owned());
+    let trial = notice::time_for_trial(&before, conversion.weight);
+    let least_notice = notice::blocks_for_trial(&before).max(before.notice_blocks(false));
     let worst = costs.iter().max_by(|a, b| a.total_ms.total_cmp(&b.total_ms));
     let report = Rehearsal {
         passed: false,
@@ -217,6 +220,8 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         threads: threads.get(),
         block_time_ms: params.block_time_ms,
         budget_ms: params.budget_ms,
+        trial_seconds: trial.as_secs_f64(),
+        notice_blocks: notice::blocks_for(trial, &params).max(least_notice),
         enactment_height: old.height() + 1,
         finish_height: is_finished.then_some(last.height),
         blocks: costs.len() as u64,
