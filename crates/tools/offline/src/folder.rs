@@ -103,6 +103,18 @@ impl Folder {
         )
     }
 
+    /// Says that a job needs more scratch space than was known at its start, and refuses it if there is not so much.
+    pub fn grow(&self, about_bytes: u64) -> Result<(), Error> {
+        if about_bytes > 0 {
+            self.require_space(about_bytes)?;
+            note(format_args!(
+                "this migration takes about {} more of scratch space",
+                DecimalBytes(about_bytes)
+            ));
+        }
+        Ok(())
+    }
+
     /// Refuses a job that cannot fit, before it fills a disk that others use.
     pub fn require_space(&self, bytes: u64) -> Result<(), Error> {
         let free =

@@ -23,7 +23,7 @@ impl<'a> Page<'a> {
 
 /// Asks for the page of an account's holds that follows hold `after`.
 pub fn request(account: &str, after: Option<&Value>) -> String {
-    let account = Value::from(account);
+    let account = serde_json::to_string(account).expect("it is text");
     match after {
         Some(after) => format!(r#"{{"holds":{{"account":{account},"after":{after}}}}}"#),
         None => format!(r#"{{"holds":{{"account":{account}}}}}"#),

@@ -160,6 +160,7 @@ impl<'a> Comparison<'a> {
         let (Some(old), Some(new)) = (old, new) else { return };
         self.checked += 1;
         let differences = match (&old, &new) {
+            _ if old == new => return,
             (Ok(old), Ok(new)) => Differences::between(old, new, self.direction),
             (Err(old), Err(new)) if is_same_error(old, new) => Differences::default(),
             (Err(old), Err(new)) => {

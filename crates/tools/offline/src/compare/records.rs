@@ -68,7 +68,7 @@ impl<'a> Pair<'a> {
         let (mut found, mut readers, mut asked) =
             (Comparison::on(self.terms), self.readers()?, HashSet::new());
         for unit in items.into_iter().map(|(range, stored)| Unit::item(range, stored.clone())) {
-            let mut sides = self.open(&mut readers, &unit)?;
+            let mut sides = self.open(&mut readers, [&unit; 2])?;
             found.same_rows(self, &mut sides, &mut asked, None)?;
             if with_fields {
                 found.same_fields(self.terms, &sides)?;
@@ -82,9 +82,13 @@ impl<'a> Pair<'a> {
         Ok([self.logics[0].reader(tree)?, self.logics[1].reader(tree)?])
     }
 
-    fn open<'s>(&'s self, [old, new]: &'s mut [Reader; 2], unit: &'s Unit) -> Result<[Side<'s>; 2], Error> {
+    fn open<'s>(
+        &'s self,
+        [old, new]: &'s mut [Reader; 2],
+        units: [&'s Unit; 2],
+    ) -> Result<[Side<'s>; 2], Error> {
         let side = |opened, state| Side { opened, state, block: block_of(self.states[0]) };
-        Ok([side(old.open(unit)?, self.states[0]), side(new.open(unit)?, self.states[1])])
+        Ok([side(old.open(units[0])?, self.states[0]), side(new.open(units[1])?, self.states[1])])
     }
 }
 
@@ -111,8 +115,10 @@ impl Comparison<'_> {
         }
         let small = |found: &mut Self, accounts: &[Unit]| {
             let (mut readers, mut asked) = (pair.readers()?, HashSet::new());
-            accounts.iter().try_for_each(|unit| {
-                found.same_account(&pair, unit, pair.open(&mut readers, unit)?, &mut asked)
+            let ahead = [readers[0].convert_ahead(accounts)?, readers[1].convert_ahead(accounts)?];
+            accounts.iter().enumerate().try_for_each(|(index, unit)| {
+                let units = ahead.each_ref().map(|side| side[index].as_ref().unwrap_or(unit));
+                found.same_account(&pair, unit, pair.open(&mut readers, units)?, &mut asked)
             })
         };
         let described = serde_json::to_string(&terms.new).unwrap_or_default();
@@ -147,8 +153,6 @@ impl Comparison<'_> {
             self.merge(pair.same_items(unit.stored(), true)?);
         } else {
             self.same_rows(pair, &mut sides, asked, None)?;
-        }
-        if !is_mixed {
             self.same_fields(pair.terms, &sides)?;
         }
         self.keeps_invariants(pair.terms.new.as_ref(), &sides[1].opened, "")?;
@@ -212,7 +216,7 @@ impl Comparison<'_> {
             requests.sort_unstable();
             requests.dedup();
         }
-        requests.retain(|(_, request)| request.contains(r#""account":""#) || asked.insert(request.clone()));
+        requests.retain(|(_, request)| names_account(request) || asked.insert(request.clone()));
         for (name, request) in requests {
             let (before, now) =
                 (was.ask(&request)?, if is.opened.is_parked { None } else { is.ask(&request)? });
@@ -311,6 +315,13 @@ impl Comparison<'_> {
         };
         reason.into_iter().for_each(|reason| self.rows.push(finding(reason)));
     }
+}
+
+/// Most requests have it first, where it takes no search.
+fn names_account(request: &str) -> bool {
+    const NAME: &str = r#""account":""#;
+    request.split_once(':').is_some_and(|(_, rest)| rest.get(1..).is_some_and(|it| it.starts_with(NAME)))
+        || request.contains(NAME)
 }
 
 /// The records of each side that the other has no equal row for, counting repeats.

@@ -10,7 +10,7 @@ use crate::{
 use bytes::Bytes;
 use std::borrow::Cow;
 use stepwise_engine::{
-    Conversion, Converter, Folded, LIGHT_WEIGHT, Migration, RUN_ITEMS, State, Unfolded,
+    AccountRun, Conversion, Converter, Folded, LIGHT_WEIGHT, Migration, RUN_ITEMS, State, Unfolded,
     item::{ENTRY_PREFIX_BYTES, Item},
 };
 use stepwise_state::{Batch, Range, Tree};
@@ -137,6 +137,26 @@ pub fn convert(converter: &mut Converter, unit: &Unit) -> Result<(u64, Result<Un
     Ok((weight, result))
 }
 
+/// Converts whole accounts in runs, as the validators' trial does. It gives nothing for one that keeps an old item.
+pub fn convert_accounts<'u>(
+    converter: &mut Converter,
+    to: Layout,
+    accounts: impl IntoIterator<Item = &'u Unit>,
+) -> Result<Vec<Option<Unit>>, Error> {
+    let mut old = AccountRun::default();
+    for Unit { first: (key, value), entries, .. } in accounts {
+        old.push_header(key, value);
+        entries.iter().flatten().for_each(|(key, value)| old.push_entry(key, value));
+    }
+    let (_, new) = converter.convert_accounts(&old)?;
+    let unit = |account| {
+        let mut stored =
+            new.stored(account).map(|(_, key, value)| (key.to_vec(), Bytes::copy_from_slice(value)));
+        Some(Unit { range: Range::Headers, first: stored.next()?, entries: Some(stored.collect()) })
+    };
+    Ok((0..new.len()).map(|account| new.has_layout(account, to).then(|| unit(account)).flatten()).collect())
+}
+
 /// Converts a unit's old items, together in a fold, and else one by one.
 pub fn convert_whole(
     converter: &mut Converter,
@@ -215,6 +235,14 @@ pub struct Opened<'a> {
 }
 
 impl Reader<'_> {
+    /// Converts many accounts faster than [`Self::open`] would, which must take those that it gives nothing for.
+    pub fn convert_ahead(&mut self, accounts: &[Unit]) -> Result<Vec<Option<Unit>>, Error> {
+        match &mut self.old {
+            Some((_, converter, _)) => convert_accounts(converter, self.layout, accounts),
+            None => Ok(accounts.iter().map(|_| None).collect()),
+        }
+    }
+
     /// Converts a unit if it is old and can be. In a fold, a single item cannot.
     pub fn open<'a>(&'a mut self, unit: &'a Unit) -> Result<Opened<'a>, Error> {
         let item = Item::parse(unit.range, &unit.first.0, &unit.first.1)?;

@@ -13,7 +13,7 @@ use crate::{
     compare::{INTENT, UNSHOWN},
     folder::Folder,
     genesis,
-    ledger::{reader::Logic, scan::ledger_bytes},
+    ledger::{parts::Rider, reader::Logic, scan::ledger_bytes},
     report::{show_not_covered, show_verdict},
 };
 use indicatif::HumanCount;
@@ -83,14 +83,18 @@ pub fn migrate(snapshot: &Path, code: &[u8], options: MigrateOptions, out: &Path
     let folder = Folder::output(out)?;
     folder.require_space(ledger_bytes(state.tree()))?;
     let writer = Snapshot::create(folder.path())?;
-    let (tree, conversion) = one_shot::convert(state.tree(), &logic, writer.store(), None)?;
-    let mut problems = conversion.problems();
-    problems.extend(
-        overruled::Overruled::of(state, &logic.current)?
-            .and_then(|found| found.problem().or(found.warning())),
-    );
-    let meaning =
-        problems.is_empty().then(|| Meaning::of_module(state, code, &options.accepted)).transpose()?;
+    let (store, overruled) = (writer.store(), overruled::Overruled::of(state, &logic.current)?);
+    let overruled = overruled.and_then(|found| found.problem().or(found.warning()));
+    let convert = |rider: Option<&Rider>| one_shot::convert(state.tree(), &logic, store, rider);
+    let (meaning, (tree, conversion)) = match overruled {
+        Some(_) => (None, convert(None)?),
+        None => {
+            let (meaning, made) = Meaning::of_module(state, code, &options.accepted, |it| convert(Some(it)))?;
+            (Some(meaning), made)
+        }
+    };
+    let mut problems = Vec::from_iter(conversion.problems().into_iter().chain(overruled));
+    let meaning = meaning.filter(|_| problems.is_empty());
     let mut not_covered = vec![INTENT.to_owned(), "calls, which `rehearse` compares".to_owned()];
     if let Some(meaning) = &meaning {
         problems.extend(meaning.problems("the module's conversion".into()));

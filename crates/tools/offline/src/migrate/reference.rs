@@ -5,12 +5,16 @@ use crate::{
     Converted, Error,
     folder::Folder,
     ledger::{parts::Rider, reader::Logic, scan::LEDGER},
-    migrate::{one_shot, prediction::Prediction, totals::Sums},
+    migrate::{
+        one_shot,
+        prediction::{Prediction, stores_headers},
+        totals::Sums,
+    },
 };
 use std::sync::atomic::Ordering::Relaxed;
 use stepwise_chain::Snapshot;
 use stepwise_engine::{Applied, ApplyError, Draft, Replay, State};
-use stepwise_state::{Scratch, Tree, Writing};
+use stepwise_state::{Range, Scratch, Tree, Writing};
 use stepwise_types::{Block, Hash};
 
 /// The weight of the blocks whose changes may wait in memory for one commit.
@@ -18,6 +22,9 @@ const UNCOMMITTED_WEIGHT: u64 = 500_000_000;
 
 /// What a block counts for at least.
 const EMPTY_BLOCK_WEIGHT: u64 = UNCOMMITTED_WEIGHT / 64;
+
+/// The reference keeps the cells once, and the engine has them in runs and merged. Sums take less than their parts.
+const CELL_COPIES_PERCENT: u64 = 150;
 
 /// A store in a subfolder of `scratch` that starts with a snapshot's state, and reads that where it is.
 pub fn fork(snapshot: &Snapshot, scratch: &Folder, name: &str, writing: Writing) -> Result<Scratch, Error> {
@@ -28,6 +35,12 @@ pub fn fork(snapshot: &Snapshot, scratch: &Folder, name: &str, writing: Writing)
 pub fn room_to_replay(snapshot: &Snapshot) -> u64 {
     let [headers, entries] = LEDGER.map(|range| snapshot.state().tree().totals(range).bytes);
     headers * 3 / 10 + entries / 24
+}
+
+/// What a migration under `logic` adds to that, on both sides. No store can make cells again, so it keeps them all.
+pub fn room_to_convert(tree: &Tree, logic: &Logic) -> Result<u64, Error> {
+    let headers = if stores_headers(tree, logic) { tree.totals(Range::Headers).bytes } else { 0 };
+    Ok(2 * headers + logic.cell_bytes(tree)? * CELL_COPIES_PERCENT / 100)
 }
 
 /// A scratch store that commits only to bound memory.

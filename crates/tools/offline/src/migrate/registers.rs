@@ -7,18 +7,22 @@ use crate::{
     genesis::import::sorter::ItemSorter,
     ledger::{
         reader::{Logic, Names},
-        scan::{Stretch, ledger_items, scan_stretches},
+        scan::{LEDGER, Stretch, ledger_items, scan_stretches},
     },
     meter::Meter,
     migrate::totals::Sums,
 };
 use stepwise_engine::{
+    AccountRun,
     item::Item,
     registers::{CellList, Counter, PotCell, decode_amount, encode_amount, is_gift_record, visit_pots},
 };
 use stepwise_state::{Range, Store, Tree};
 use stepwise_types::account_in_words;
 use stepwise_vm::{Runtime, abi::Register};
+
+/// The headers, and the entries, from which the size of all cells is estimated.
+const SAMPLE_ITEMS: usize = 2048;
 
 /// Cells on their way into key order.
 pub struct Recount<'a> {
@@ -131,6 +135,32 @@ impl<'a> Recount<'a> {
 impl Logic {
     pub fn registers(&self) -> &[Register] {
         &self.current.manifest().registers
+    }
+
+    /// About the size of the cells that the records of `tree` have under it, from its first accounts.
+    pub fn cell_bytes(&self, tree: &Tree) -> Result<u64, Error> {
+        if self.registers().is_empty() {
+            return Ok(0);
+        }
+        let [headers, entries] = LEDGER.map(|range| tree.batch(range, &[], None, SAMPLE_ITEMS));
+        let mut run = AccountRun::of(&headers?, &entries?)?;
+        if let Some((_, conversion)) = &self.migration {
+            run = conversion.converter()?.convert_accounts(&run)?.1;
+        }
+        let (mut counter, mut sampled) = (Counter::new(&self.definers)?, [(0, 0); 2]);
+        for item in (0..run.len()).flat_map(|account| run.account(account)) {
+            let (item, mut cells) = (item?, CellList::default());
+            if item.layout == self.current.manifest().layout
+                && counter.count(&item, &mut cells)?.result.is_ok()
+            {
+                let (items, bytes) = &mut sampled[usize::from(item.entry.is_some())];
+                *items += 1;
+                *bytes += cells.iter().map(|(key, amount)| (key.len() + amount.len()) as u64).sum::<u64>();
+            }
+        }
+        let scaled =
+            |(range, (items, bytes)): (_, (u64, u64))| tree.totals(range).items * bytes / items.max(1);
+        Ok(LEDGER.into_iter().zip(sampled).map(scaled).sum())
     }
 
     /// A converted `tree` as a new chain needs it. There, the code in force defines the cells alone.

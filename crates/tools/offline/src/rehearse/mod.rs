@@ -111,7 +111,7 @@ pub struct RehearseOptions {
     /// A kind of change that the upgrade is meant to bring, as the report names it. Repeat it for each
     #[arg(long = "accept", value_name = "KIND")]
     pub accepted: Vec<String>,
-    /// Where to keep scratch files, of up to 0.4 times the snapshot's size [default: beside the snapshot]
+    /// Where to keep scratch files, whose size it says at the start [default: beside the snapshot]
     #[arg(long, value_name = "DIR")]
     pub scratch: Option<PathBuf>,
     /// Bounds each block's sweep.
@@ -137,6 +137,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         |state: &State| state.rehearsal_as(code, mode, options.ceiling, params)?.map_err(Error::Refused);
     let logic = Logic::of_next_block(&enacting(old)?)?;
     let room = reference::room_to_replay(&snapshot) + snapshot.store().live_bytes() / UNPACKED_PART;
+    let room = room + reference::room_to_convert(old.tree(), &logic)?;
     let scratch = Folder::beside(&snapshot, options.scratch.as_deref(), room)?;
     let forks = reference::fork(&snapshot, &scratch, "calls", Writing::Least)?.store;
     let sides = Sides {

@@ -11,7 +11,7 @@ use crate::{
     ledger::{parts::Rider, reader::Logic, scan::items_of_layout},
     migrate::{
         one_shot::recount,
-        reference::{Reference, Spill},
+        reference::{Reference, Spill, room_to_convert},
         totals::{Sums, Supplies},
     },
     remote::Unusable,
@@ -164,6 +164,7 @@ impl<'a> Auditor<'a> {
         });
 
         if from != to {
+            self.scratch.grow(room_to_convert(state.tree(), &logic)?)?;
             let (meaning, (reference, converted)) = match kind {
                 EnactmentKind::Return => {
                     (Meaning::of_return(&state, self.accepted)?, self.turn_back(&logic)?)

@@ -151,13 +151,18 @@ impl Meaning {
     }
 
     /// `code` converts what `state` holds, or takes over its open migration.
-    pub(crate) fn of_module(state: &State, code: &[u8], accepted: &[String]) -> Result<Self, Error> {
+    pub(crate) fn of_module<T: Send>(
+        state: &State,
+        code: &[u8],
+        accepted: &[String],
+        host: impl FnOnce(&Rider) -> Result<T, Error> + Send,
+    ) -> Result<(Self, T), Error> {
         if state.system().open_migration().is_none() {
             let modules = Modules { code: code.to_vec(), converters: vec![code.to_vec()], layout: None };
-            return Self::of(state, &modules, accepted);
+            return Self::along(state, &modules, accepted, host);
         }
         let enacting = state.rehearsal(code, Default::default(), *state.params())?.map_err(Error::Refused)?;
-        Ok(Self::between(state, &enacting.as_enacted()?, None, accepted, Direction::Forward, |_| Ok(()))?.0)
+        Self::between(state, &enacting.as_enacted()?, None, accepted, Direction::Forward, host)
     }
 
     /// The two states store the same items.
