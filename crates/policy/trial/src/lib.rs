@@ -21,15 +21,17 @@ use candidate::Candidate;
 use rayon::prelude::*;
 use scan::{Lane, Step};
 use shadow::Shadow;
+use std::time::Duration;
 use stepwise_engine::{Fault, State};
 use stepwise_inspect::UNCHECKED_RETURN;
 use stepwise_types::{Block, api::TrialCoverage, postings::Postings};
 
-/// What the first piece of the full trial weighs, which is a few milliseconds of one core.
-const FIRST_PIECE: u64 = 8_000_000;
+/// What a piece of the full trial weighs at first, which is a few milliseconds of one core, and at most.
+const SMALLEST_PIECE: u64 = 8_000_000;
+const LARGEST_PIECE: u64 = 128 * SMALLEST_PIECE;
 
-/// Pieces double up to this. So a first verdict comes at once, and a large ledger pays little for the gaps between them.
-const LARGEST_PIECE: u64 = 16 * FIRST_PIECE;
+/// Pieces take from once to twice this. A block that arrives shares its cores for so long, and each gap costs about 2 ms.
+const PIECE_TIME: Duration = Duration::from_millis(40);
 
 /// One node's trial of one pending upgrade.
 pub struct Trial {
@@ -50,7 +52,7 @@ impl Trial {
             candidate.unchecked_return(state)?.into_iter().for_each(|finding| log.add(finding));
         }
         let lanes = log.cursors.iter().map(|it| Lane::at(state.tree(), it)).collect::<Result<_, _>>()?;
-        let mut trial = Self { candidate, log, lanes, piece: FIRST_PIECE, shadow: None };
+        let mut trial = Self { candidate, log, lanes, piece: SMALLEST_PIECE, shadow: None };
         trial.count_items(state);
         Ok(trial)
     }
@@ -88,9 +90,18 @@ impl Trial {
             log.coverage.items += items;
             findings.into_iter().for_each(|finding| log.add(finding));
         }
-        (log.cursors, *piece) = (cursors, LARGEST_PIECE.min(2 * *piece));
+        log.cursors = cursors;
         self.count_items(latest);
         Ok(())
+    }
+
+    /// Sizes the next piece by the `time` that the last one took.
+    pub fn took(&mut self, time: Duration) {
+        if time < PIECE_TIME {
+            self.piece = LARGEST_PIECE.min(self.piece + self.piece / 2);
+        } else if time > 2 * PIECE_TIME {
+            self.piece = SMALLEST_PIECE.max(self.piece - self.piece / 4);
+        }
     }
 
     fn count_items(&mut self, latest: &State) {

@@ -28,6 +28,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     while !trial.coverage().complete {
         let piece = Instant::now();
         trial.convert_some(&pending)?;
+        trial.took(piece.elapsed());
         (pieces, longest) = (pieces + 1, longest.max(piece.elapsed()));
     }
     let (time, items) = (start.elapsed(), trial.coverage().items.max(1));

@@ -128,9 +128,10 @@ impl Trials {
         }
         let (begun, earlier) = (trial.take(), log.clone());
         let piece = move || on_trial_threads(|| piece(begun, earlier, &latest, block));
+        let start = self.env.host.elapsed();
         let done = self.env.host.blocking(|| catch_unwind(AssertUnwindSafe(piece))).await;
         match done.map(|done| done.map_err(|fault| self.life.refuse(fault))) {
-            Ok(Ok(done)) => *trial = Some(done),
+            Ok(Ok(done)) => trial.insert(done).took(self.env.host.elapsed() - start),
             Ok(Err(crate::Unavailable::Halted(_))) => return None,
             // Every validator would meet the same bug, and no block depends on the trial.
             Ok(Err(_)) | Err(_) => self.publish(log.broken_down(height), true).await,

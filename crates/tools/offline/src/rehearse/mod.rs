@@ -8,6 +8,7 @@ mod report;
 mod scheduled;
 #[cfg(test)]
 mod tests;
+mod trial;
 mod validator;
 mod waits;
 mod way_back;
@@ -15,6 +16,7 @@ mod way_back;
 pub(crate) use calls::{check_twins, twins};
 pub use report::{BlockCost, Outcomes, Reads, Rehearsal, Writes};
 pub use scheduled::Scheduled;
+pub use trial::TrialOutlook;
 pub use waits::Wait;
 pub use way_back::{Returned, unchecked_return};
 
@@ -50,7 +52,6 @@ use std::{
 use stepwise_chain::{History, Retention, Snapshot, Source};
 use stepwise_engine::State;
 use stepwise_state::{Store, TOLERATED_PERCENT, Writing};
-use stepwise_trial::notice;
 use stepwise_types::{
     Genesis, Header, Params, Phase, Transaction,
     governance::{Ceiling, Mode},
@@ -164,6 +165,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let build = |rider: &Rider| Reference::build(&before, before.tree(), &logic, &scratch, Some(rider));
     let (mut review, built) =
         beside(review, || comparison.every_record(&terms, &enacted[0], &enacted[1], build))?;
+    let trial = TrialOutlook::of([&old.unhindered(params)?, &before], built.1.weight, &sample.calls)?;
     let played;
     (outcomes.compared, played) =
         compare_calls(&mut comparison, rules, (sides, &enacted[1], &forks), sample.calls, &script)?;
@@ -200,8 +202,6 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         Outlook::of(&slots, &params);
     let untried = (pool.writes.submitted == 0)
         .then(|| "there was no traffic, so the blocks' times are those of the migration alone".to_owned());
-    let trial = notice::time_for_trial(&before, conversion.weight);
-    let least_notice = notice::blocks_for_trial(&before).max(before.notice_blocks(false));
     let worst = costs.iter().max_by(|a, b| a.total_ms.total_cmp(&b.total_ms));
     let report = Rehearsal {
         passed: false,
@@ -221,8 +221,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         threads: threads.get(),
         block_time_ms: params.block_time_ms,
         budget_ms: params.budget_ms,
-        trial_seconds: trial.as_secs_f64(),
-        notice_blocks: notice::blocks_for(trial, &params).max(least_notice),
+        trial,
         enactment_height: old.height() + 1,
         finish_height: is_finished.then_some(last.height),
         blocks: costs.len() as u64,

@@ -33,10 +33,8 @@ pub struct Rehearsal {
     pub block_time_ms: u64,
     /// The wall time that one block may take.
     pub budget_ms: u64,
-    /// A projection of the validators' trial of this module, on the chain's minimum machine.
-    pub trial_seconds: f64,
-    /// The blocks to leave for that between the upload and H.
-    pub notice_blocks: u64,
+    /// The validators' trial, if this upgrade gets one.
+    pub trial: Option<super::TrialOutlook>,
     /// H: the block after the snapshot.
     pub enactment_height: Height,
     /// F, if it came.
@@ -271,11 +269,7 @@ impl fmt::Display for Rehearsal {
                 "  headroom     the traffic fits if no validator needs over {headroom:.1} times as long as this machine"
             )?;
         }
-        writeln!(
-            f,
-            "  notice       leave {} blocks from the upload to H, for a trial of {:.0} s on the minimum machine",
-            self.notice_blocks, self.trial_seconds
-        )?;
+        self.trial.iter().try_for_each(|trial| write!(f, "{trial}"))?;
         let (best, planned) = (self.migration_seconds, self.planning_seconds);
         write!(f, "  time         plan for {planned:.0} s, with a validator half as fast as this machine")?;
         match self.planning_traffic_percent {

@@ -156,6 +156,19 @@ fn intended_changes_pass_only_if_every_kind_is_accepted() {
 }
 
 #[test]
+fn a_rehearsal_shows_what_validators_would_object_to_whatever_it_accepts() {
+    let (ledger, accepted) = (ledger(), vec!["{}".to_owned()]);
+    let options = RehearseOptions { accepted, ceiling: Ceiling::default(), ..options() };
+    for (code, objects) in [(MARROW_V2.to_vec(), false), (faulty("hand-over"), true)] {
+        let report = rehearse(&ledger.path, &code, &options).unwrap();
+        assert_eq!(report.to_string().contains("WOULD LAPSE"), objects, "{report}");
+        let trial = report.trial.unwrap();
+        assert_eq!(trial.objection.is_some_and(|it| it.contains("header.owner")), objects);
+        assert!(trial.notice_blocks > 3, "{}", trial.notice_blocks);
+    }
+}
+
+#[test]
 fn a_trap_in_transfers_is_shown_with_its_message() {
     let report = rehearse_faulty("trap-transfer");
     assert_eq!(report.traps.count, report.blocks * 120);

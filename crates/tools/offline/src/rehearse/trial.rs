@@ -1,0 +1,63 @@
+//! What the validators' trial would make of an upgrade.
+
+use crate::Error;
+use serde::Serialize;
+use std::fmt;
+use stepwise_engine::State;
+use stepwise_trial::{Log, Trial, notice};
+use stepwise_types::{Block, Body, Header, Transaction};
+
+/// The outlook for the validators' trial.
+#[derive(Clone, Debug, Serialize)]
+pub struct TrialOutlook {
+    /// A projection of its length on the chain's minimum machine.
+    pub seconds: f64,
+    /// The blocks to leave for it between the upload and H.
+    pub notice_blocks: u64,
+    /// What a validator reports after the first items and the rehearsal's first calls. It knows of no `--accept`.
+    pub objection: Option<String>,
+}
+
+impl TrialOutlook {
+    /// `pending` is `running` with the upgrade, whose conversions together have this `weight`. Gives nothing in an open
+    /// migration, where no upgrade has a full trial.
+    ///
+    /// The rehearsal's own comparison makes the full trial's checks on all other items.
+    pub(super) fn of(
+        [running, pending]: [&State; 2],
+        weight: u64,
+        calls: &[Transaction],
+    ) -> Result<Option<Self>, Error> {
+        let Some(upgrade) = pending.system().pending.as_ref().filter(|_| notice::has_trial(pending)) else {
+            return Ok(None);
+        };
+        let mut trial = Trial::resume(pending, Log::new(upgrade))?;
+        trial.convert_some(pending)?;
+        let header = Header { height: running.height() + 1, ..running.header().clone() };
+        let body = Body { transactions: calls.to_vec(), ..Body::default() };
+        trial.shadow(running, Block { header, body }, &Default::default());
+        while trial.is_shadowing() {
+            trial.shadow_some()?;
+        }
+        let time = notice::time_for_trial(pending, weight);
+        let least = notice::blocks_for_trial(pending).max(pending.notice_blocks(false));
+        Ok(Some(Self {
+            seconds: time.as_secs_f64(),
+            notice_blocks: notice::blocks_for(time, pending.params()).max(least),
+            objection: trial.log().objection(),
+        }))
+    }
+}
+
+impl fmt::Display for TrialOutlook {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seconds, notice_blocks, objection } = self;
+        writeln!(
+            f,
+            "  notice       leave {notice_blocks} blocks from the upload to H, for a trial of {seconds:.0} s on the minimum machine"
+        )?;
+        objection.iter().try_for_each(|it| {
+            writeln!(f, "               THE UPGRADE WOULD LAPSE, since each validator {it}")
+        })
+    }
+}
