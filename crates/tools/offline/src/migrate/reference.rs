@@ -4,7 +4,7 @@ use crate::remote::Unusable;
 use crate::{
     Converted, Error,
     folder::Folder,
-    ledger::{parts::Rider, reader::Logic, scan::LEDGER},
+    ledger::{large::large_accounts, parts::Rider, reader::Logic, scan::LEDGER},
     migrate::{
         one_shot,
         prediction::{Prediction, stores_headers},
@@ -40,7 +40,10 @@ pub fn room_to_replay(snapshot: &Snapshot) -> u64 {
 /// What a migration under `logic` adds to that, on both sides. No store can make cells again, so it keeps them all.
 pub fn room_to_convert(tree: &Tree, logic: &Logic) -> Result<u64, Error> {
     let headers = if stores_headers(tree, logic) { tree.totals(Range::Headers).bytes } else { 0 };
-    Ok(2 * headers + logic.cell_bytes(tree)? * CELL_COPIES_PERCENT / 100)
+    let large = if logic.folds() { large_accounts(tree)? } else { Vec::new() };
+    let sizes = large.iter().map(|key| tree.totals_under(Range::Entries, key).map(|it| it.bytes));
+    // Both stores keep a folded large account whole, and its comparison has it in a file.
+    Ok(3 * sizes.sum::<Result<u64, _>>()? + 2 * headers + logic.cell_bytes(tree)? * CELL_COPIES_PERCENT / 100)
 }
 
 /// A scratch store that commits only to bound memory.
