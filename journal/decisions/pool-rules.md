@@ -1,5 +1,7 @@
 # The pool in six rules
 
+[Reservations](reservations.md) have since replaced its forecast, its rounds and its file of shares.
+
 ## The problem
 
 [The old pool](pool-and-forwarding.md) had about 30 heuristics, and three Expiry bugs stayed open after four rounds of fixes. It accepted and refused by prediction, and what it refused waited outside in no order.

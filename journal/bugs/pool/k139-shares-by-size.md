@@ -1,4 +1,4 @@
-# A flood of heavy calls delays other members (open)
+# A flood of heavy calls delays other members (fixed)
 
 **Found by** reading, after one run in which others' p99 was 21 s beside a flood. That run's clients shared two cores, so it may have had another cause.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A share is counted in bytes, which every node knows without running the call. A block is bounded by weight.
 
-**Not tried.** A leader could charge each member the weight that its calls have taken, and skip the rest of them. The engine would then have to return the order to the pool in the middle of a block.
+**Fix.** A call is [charged what its member's calls have lately weighed](../../decisions/reservations.md). The others wait for one more block at most.
 
-**Test.** `known_issue_a_flood_of_heavy_calls_delays_only_its_member`.
+**Test.** `a_flood_of_heavy_calls_delays_only_its_member`.

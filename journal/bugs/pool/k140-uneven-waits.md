@@ -1,4 +1,4 @@
-# In a backlog some payments wait far longer than others (open)
+# In a backlog some payments wait far longer than others (fixed)
 
 **Found by** a run in which some payments waited 162 s while the median was under 10.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Members with no late call go first, so that a flood delays only its member. A leader sees only the front of each node's queue, so among many nodes a small member seldom looks late, and its new calls pass the backlog.
 
-**Not tried.** Ordering by age alone, which would let a flood delay everybody. Calls that have waited for half of their life already get most places.
+**Fix.** Blocks take [the oldest calls, up to shares that are scaled to the block](../../decisions/reservations.md). Only one place in eight goes to the shortest queues.
 
-**Test.** `known_issue_a_backlog_that_all_members_share_runs_oldest_first`.
+**Test.** `a_backlog_that_all_members_share_runs_oldest_first`.
