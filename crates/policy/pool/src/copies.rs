@@ -39,7 +39,7 @@ impl Queue {
     pub fn wants_copy(&mut self, peer: &PublicKey, label: Label, id: &Hash, member: &PublicKey) -> bool {
         if let Some(copy) = self.copies.get_mut(id) {
             copy.hear(peer, label);
-            copy.ready_at = self.height;
+            (copy.ready_at, copy.arrival) = (self.height, copy.arrival.min(label.arrival()));
             return false;
         } else if let Some(entry) = self.own_mut(id) {
             entry.hear(peer, label);

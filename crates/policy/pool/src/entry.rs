@@ -54,8 +54,8 @@ pub struct Entry {
     pub checked: Arc<Checked>,
     /// The signatures that clients have sent under other keys of its member.
     pub spares: Vec<(PublicKey, Signature)>,
-    /// The peers that want it to run in their reserved places.
-    pub claimants: Vec<PublicKey>,
+    /// The peers that want it to run in their reserved places, each with when it came there.
+    pub claimants: Vec<(PublicKey, Arrival)>,
     /// Counts arrivals at this node.
     pub number: u64,
     pub member: Seat,
@@ -100,23 +100,27 @@ impl Entry {
         if self.is_claimed { label.claimed() } else { label }
     }
 
-    /// Takes in what a peer says of it.
+    /// Takes in a peer's claim, if its label has one.
     pub fn hear(&mut self, peer: &PublicKey, label: Label) {
-        self.arrival = self.arrival.min(label.arrival());
-        if label.is_claimed() && !self.claimants.contains(peer) {
-            self.claimants.push(*peer);
+        if label.is_claimed() && self.claimants.iter().all(|(claimant, _)| claimant != peer) {
+            self.claimants.push((*peer, label.arrival()));
         }
     }
 
     /// The last block that it should wait for. An expiry shows the age of one that was resent, but one that is further
     /// than usual must not put a call behind those that came after it.
     pub fn deadline(&self) -> Height {
-        self.expires.min(self.arrival.0 + PROMISED_EXPIRY)
+        self.age().0
     }
 
     /// The lower this is, the older the call.
     pub fn age(&self) -> (Height, Arrival, u64) {
-        (self.deadline(), self.arrival, self.number)
+        self.age_since(self.arrival)
+    }
+
+    /// Its age at a node that it reached at this time.
+    pub fn age_since(&self, arrival: Arrival) -> (Height, Arrival, u64) {
+        (self.expires.min(arrival.0 + PROMISED_EXPIRY), arrival, self.number)
     }
 
     /// The blocks up to `height` that have left it waiting for its turn.

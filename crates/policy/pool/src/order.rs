@@ -8,7 +8,7 @@
 //! | The rest, with the members in turn | | No room is wasted |
 
 use crate::{entry::Entry, queue::Queue, reserve::CARRIED_DIVISOR, shares::part};
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{mem, sync::Arc};
 use stepwise_engine::Checked;
 use stepwise_types::capacity::STANDARD_TRANSFER;
 
@@ -135,15 +135,21 @@ impl Queue {
         picker.order
     }
 
-    /// A node that lies about its calls gains its equal part, and the part for what nodes carry.
+    /// A node that lies about its calls gains its equal part, and the part for what nodes carry. It cannot change the
+    /// order of another's claims.
     fn pick_claimed(&self, picker: &mut Picker<'_>) -> u64 {
-        let (mut nodes, mut within, mut beyond) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let (mut claims, mut within, mut beyond) = (Vec::new(), Vec::new(), Vec::new());
         for (index, (entry, charge)) in picker.left() {
-            for node in entry.is_claimed.then_some(None).into_iter().chain(entry.claimants.iter().map(Some)) {
-                match add(nodes.entry(node).or_default(), charge) {
-                    before if before < self.size.equal_part() => within.push((before, index)),
-                    before => beyond.push((before, index)),
-                }
+            let peers = entry.claimants.iter().map(|(peer, arrival)| (Some(peer), *arrival));
+            let nodes = peers.chain(entry.is_claimed.then_some((None, entry.arrival)));
+            claims.extend(nodes.map(|(node, arrival)| (node, entry.age_since(arrival), index, charge)));
+        }
+        claims.sort_unstable();
+        for claims in claims.chunk_by(|a, b| a.0 == b.0) {
+            let mut sum = 0;
+            for &(.., index, charge) in claims {
+                let before = add(&mut sum, charge);
+                if before < self.size.equal_part() { &mut within } else { &mut beyond }.push((before, index));
             }
         }
         let (reserved, carried) = (self.size.reserved(), self.size.weight / CARRIED_DIVISOR);

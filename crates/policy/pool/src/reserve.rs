@@ -123,7 +123,7 @@ impl Queue {
             entry.is_accepted = self.has_place(&entry);
         }
         if let Some(copy) = self.copies.take(&id) {
-            (entry.claimants, entry.arrival) = (copy.claimants, entry.arrival.min(copy.arrival));
+            entry.claimants = copy.claimants;
         }
         let answer = entry.answer();
         self.put(entry);

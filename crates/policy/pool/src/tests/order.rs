@@ -71,6 +71,17 @@ fn no_peer_can_keep_anothers_claim_from_a_call() {
 }
 
 #[test]
+fn no_peer_can_reorder_what_another_node_claims_or_has_accepted() {
+    let mut queue = queue();
+    (0..20).for_each(|_| drop(queue.run([])));
+    (0..3)
+        .for_each(|number| assert!(queue.copy_labelled(1, Label::new((5, number), true).claimed(), number)));
+    (3..6).for_each(|number| assert!(queue.insert(admitted(0, number, 100))));
+    [2, 5].into_iter().for_each(|number| assert!(queue.copy(2, 0, number)));
+    assert_eq!(queue.offered(), [0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
 fn a_leader_is_sent_twice_what_blocks_take_of_a_backlog() {
     let mut queue = Node { others_fill_blocks: true, ..queue_among(4) };
     queue.fill(0, 0..200);
