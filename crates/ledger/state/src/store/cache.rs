@@ -141,9 +141,10 @@ pub fn prefetch_lines<T>(value: &T) {
 fn hint(start: *const i8, length: usize) {
     #[cfg(target_arch = "x86_64")]
     for line in 0..length.div_ceil(64) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        // Only as far as the second cache, which lets more loads be under way at once.
         // SAFETY: a prefetch is only a hint, and is harmless at any address.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(start.wrapping_add(64 * line)) }
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(start.wrapping_add(64 * line)) }
     }
 }
 

@@ -58,6 +58,16 @@ impl Rehash {
         self.forks[depth][blocks].push(Fork { record: record as u32, sides, end });
     }
 
+    /// Gives the index of a branch with these `totals` its sums, if it has none. Its first edit would do that otherwise.
+    pub fn fill(&mut self, bytes: &mut [u8], trie: Trie, totals: Totals) {
+        let index = Index::of(bytes);
+        let all = Vec::from_iter(0..index.count());
+        if index.summary(index.top).is_empty() && resize(bytes, trie, trie.tier(totals), &all).is_some() {
+            self.add(0, Index::of(bytes), &all);
+            self.finish(&mut [bytes]);
+        }
+    }
+
     /// Hashes all that was added, from the deepest forks up, and starts anew.
     pub fn finish(&mut self, records: &mut [&mut [u8]]) {
         for (blocks, alike) in self.forks.iter_mut().rev().flat_map(|level| level.iter_mut().enumerate()) {

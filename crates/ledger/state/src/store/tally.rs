@@ -17,7 +17,7 @@ use crate::{
     format::Prefix,
     trie::{
         Trie,
-        branch::Branch,
+        branch::different_children,
         link::{Heat, Link, Node, Place, Slot},
     },
 };
@@ -127,7 +127,7 @@ impl<'a> Tally<'a> {
                 self.counter().add_node(link, sign);
             }
         }
-        let children = different_children(&branches);
+        let children = different_children(&branches, |old, new| old.address() == new.address());
         let [old, new] =
             [0, 1].map(|side| if branches[side].is_some() { &children[side] } else { sides[side] });
         self.compare(trie, old, new)
@@ -208,22 +208,6 @@ impl Counter<'_> {
 impl Drop for Counter<'_> {
     fn drop(&mut self) {
         self.flush();
-    }
-}
-
-/// The children of each branch, less those that both have in the same position.
-fn different_children(branches: &[Option<Branch>; 2]) -> [Vec<Link>; 2] {
-    let [mut old, mut new] = branches.each_ref().map(|branch| branch.as_ref().map(Branch::children));
-    let mut links = [Vec::new(), Vec::new()];
-    loop {
-        match [old.as_mut().and_then(Iterator::next), new.as_mut().and_then(Iterator::next)] {
-            [None, None] => return links,
-            [Some(old), Some(new)] if old.address() == new.address() => {}
-            pair => pair
-                .iter()
-                .zip(&mut links)
-                .for_each(|(child, links)| links.extend(child.as_ref().map(|it| it.link()))),
-        }
     }
 }
 

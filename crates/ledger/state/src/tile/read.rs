@@ -1,6 +1,6 @@
 //! Reading tiles from memory, and bringing them there.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::Arc};
 
 use parking_lot::Mutex;
 
@@ -23,9 +23,9 @@ use crate::{
     },
 };
 
-/// [`Tree::load_headers`] brings in this much at a time, and so much in one go.
-const PIECE_BYTES: u64 = 4 << 20;
-const GROUP_BYTES: u64 = 256 << 10;
+/// [`Tree::load_headers`] brings in about this much at a time, and hashes so many tiles side by side.
+const PIECE_BYTES: u64 = 2 << 20;
+const GROUP_TILES: usize = 64;
 
 /// A tile that is wanted for one or more keys.
 pub(super) struct Wanted<'a> {
@@ -211,16 +211,24 @@ impl Trie {
             .collect())
     }
 
-    /// Makes the tiles under a link resident as far as there is room, and caches the branches above them.
-    fn load_under(self, link: &Link) -> Result<()> {
-        let (mut ahead, mut leaves) = (vec![link.clone()], Vec::new());
-        while let Some(link) = ahead.pop() {
-            if self.is_leaf(&link) {
-                leaves.push(link);
-            } else {
-                ahead.extend(link.children(self.heat)?.into_iter().rev());
-            }
+    /// Caches the branches under a link with their sums, and adds its tiles to `leaves`.
+    fn load_branches(self, link: Link, leaves: &mut Vec<Link>) -> Result<()> {
+        if self.is_leaf(&link) {
+            leaves.push(link);
+            return Ok(());
         }
+        let children = link.children(self.heat)?;
+        if let Some(Stored { address, files, .. }) = link.stored()
+            && let Some(mut bytes) = files.cache().take(address)
+        {
+            Desk::with(|desk| desk.rehash.fill(Arc::make_mut(&mut bytes), self, link.summary.totals));
+            files.cache().insert(address, bytes);
+        }
+        children.into_iter().try_for_each(|child| self.load_branches(child, leaves))
+    }
+
+    /// Makes some tiles resident, if there is room. One that a later block has changed stays.
+    fn load_tiles(self, leaves: &[Link]) -> Result<()> {
         let wanted = Vec::from_iter(leaves.iter().map(|link| Wanted::new(link, &[])));
         if !wanted.iter().find_map(|it| Some(it.resident()?.has_room(it.place))).unwrap_or(false) {
             return Ok(());
@@ -244,14 +252,15 @@ impl Tree {
     /// Brings a few megabytes of headers from a key on into memory, as far as there is room, so that no block has to. Gives the
     /// key to go on from, unless that was the end.
     pub fn load_headers(&self, from: &[u8]) -> Result<Option<Vec<u8>>> {
-        let (trie, mut walk, mut bytes) =
-            (self.trie(Range::Headers).hot(), self.walk(Range::Headers, from), 0);
+        let (trie, mut walk) = (self.trie(Range::Headers).hot(), self.walk(Range::Headers, from));
+        let (mut leaves, mut bytes) = (Vec::new(), 0);
         while bytes < PIECE_BYTES
-            && let Some(part) = walk.next_subtree(GROUP_BYTES)?
+            && let Some(part) = walk.next_subtree(PIECE_BYTES)?
         {
-            trie.load_under(&part)?;
             bytes += part.summary.totals.bytes;
+            trie.load_branches(part, &mut leaves)?;
         }
+        leaves.chunks(GROUP_TILES).try_for_each(|leaves| trie.load_tiles(leaves))?;
         Ok(walk.peek().map(|next| next.summary.prefix.lowest().to_vec()))
     }
 }

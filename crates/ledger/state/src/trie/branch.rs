@@ -228,6 +228,25 @@ impl Branch {
     }
 }
 
+/// The children of each branch, less those in one position that `are_same`.
+pub fn different_children(
+    branches: &[Option<Branch>; 2],
+    are_same: impl Fn(&Child, &Child) -> bool,
+) -> [Vec<Link>; 2] {
+    let [mut old, mut new] = branches.each_ref().map(|branch| branch.as_ref().map(Branch::children));
+    let mut links = [Vec::new(), Vec::new()];
+    loop {
+        match [old.as_mut().and_then(Iterator::next), new.as_mut().and_then(Iterator::next)] {
+            [None, None] => return links,
+            [Some(old), Some(new)] if are_same(&old, &new) => {}
+            pair => pair
+                .iter()
+                .zip(&mut links)
+                .for_each(|(child, links)| links.extend(child.as_ref().map(|it| it.link()))),
+        }
+    }
+}
+
 impl Child<'_> {
     /// Where it is on disk, if it has been committed.
     pub fn address(&self) -> Option<Address> {

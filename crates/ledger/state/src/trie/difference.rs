@@ -4,11 +4,15 @@ use bytes::Bytes;
 
 use super::{
     Trie,
+    branch::different_children,
     link::Link,
     spans::Spans,
     walk::{Items, Walk},
 };
 use crate::{Range, Result, Tree, format::page::Reader};
+
+/// So many pairs of leaves are read at once.
+const PAIRS_TOGETHER: usize = 32;
 
 /// A key whose value is not the same in two trees. `None` means that it is absent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,66 +48,83 @@ impl Tree {
                 |found: &Result<Difference>| found.as_ref().map_or(true, |it| spans.contains(&it.key));
             return self.differences(other, range).filter(is_due).collect();
         }
-        let mut found = Vec::new();
-        self.trie(range).differences(
-            [self, other].map(|tree| tree.top(range).as_slice()),
-            spans,
-            &mut found,
-        )?;
-        found.retain(|difference| spans.contains(&difference.key));
-        Ok(found)
+        let (mut comparison, tops) =
+            (Comparison::new(self.trie(range), spans), [self, other].map(|it| it.top(range).as_slice()));
+        comparison.add(tops)?;
+        comparison.read_pairs()?;
+        comparison.found.retain(|difference| spans.contains(&difference.key));
+        Ok(comparison.found)
     }
 }
 
-impl Trie {
-    /// Compares the items of two lists of pieces, at least in `spans`.
-    fn differences(self, mut sides: [&[Link]; 2], spans: &Spans, found: &mut Vec<Difference>) -> Result<()> {
+/// Finds the differences between two versions of a trie, at least in some spans.
+struct Comparison<'a> {
+    trie: Trie,
+    spans: &'a Spans,
+    found: Vec<Difference>,
+    /// The leaves of each side that come next, in pairs. They are read together, so that they are hashed side by side.
+    pairs: [Vec<Link>; 2],
+    records: [Vec<u8>; 2],
+}
+
+impl<'a> Comparison<'a> {
+    fn new(trie: Trie, spans: &'a Spans) -> Self {
+        Self { trie, spans, found: Vec::new(), pairs: Default::default(), records: Default::default() }
+    }
+
+    /// Compares the items of two lists of pieces.
+    fn add(&mut self, mut sides: [&[Link]; 2]) -> Result<()> {
         while let Some(widest) = sides.iter().filter_map(|side| Some(&side.first()?.summary.prefix)).min() {
             let inside = sides.each_mut().map(|side| {
                 let count = side.iter().take_while(|link| widest.contains(&link.summary.prefix)).count();
                 side.split_off(..count).expect("counted within the slice")
             });
             let is_shared = matches!(inside, [[ours], [theirs]] if ours.summary.hash == theirs.summary.hash);
-            if is_shared || spans.covers(widest) == Some(false) {
+            if is_shared || self.spans.covers(widest) == Some(false) {
                 continue;
             }
-            let opens = inside.map(|side| match side {
-                [link] if link.summary.prefix == *widest && !self.is_leaf(link) => Some(link),
-                _ => None,
+            let [ours, theirs] = inside.map(|side| match side {
+                [link] if link.summary.prefix == *widest && !self.trie.is_leaf(link) => {
+                    link.branch(self.trie.heat).map(Some)
+                }
+                _ => Ok(None),
             });
-            if opens.iter().all(Option::is_none) {
-                self.differences_of_items(inside, spans, found)?;
+            let branches = [ours?, theirs?];
+            if branches.iter().all(Option::is_none) {
+                self.add_items(inside)?;
                 continue;
             }
-            let [ours, theirs] = opens.map(|link| link.map(|link| link.children(self.heat)).transpose());
-            let children = [ours?, theirs?];
-            self.differences(
-                [0, 1].map(|side| children[side].as_deref().unwrap_or(inside[side])),
-                spans,
-                found,
+            let children = different_children(&branches, |a, b| a.encoded.hash() == b.encoded.hash());
+            self.add(
+                [0, 1].map(|side| if branches[side].is_some() { &children[side] } else { inside[side] }),
             )?;
         }
         Ok(())
     }
 
-    fn differences_of_items(
-        self,
-        sides: [&[Link]; 2],
-        spans: &Spans,
-        found: &mut Vec<Difference>,
-    ) -> Result<()> {
-        if let [[ours], [theirs]] = sides
-            && self.is_leaf(ours)
-            && self.is_leaf(theirs)
-        {
-            differences_of_pages(&ours.leaf(self)?, &theirs.leaf(self)?, found);
-            return Ok(());
+    fn add_items(&mut self, sides: [&[Link]; 2]) -> Result<()> {
+        let trie = self.trie;
+        if sides.iter().all(|side| matches!(side, [link] if trie.is_leaf(link))) {
+            self.pairs.iter_mut().zip(sides).for_each(|(pairs, side)| pairs.extend_from_slice(side));
+            return if self.pairs[0].len() < PAIRS_TOGETHER { Ok(()) } else { self.read_pairs() };
         }
+        self.read_pairs()?;
         // One side may have far more outside the spans.
-        let [ours, theirs] = sides.map(|links| self.cut(links, spans, true));
-        let [mut ours, mut theirs] = [ours?, theirs?].map(|links| Items::new(Walk::over(self, &links)));
+        let [ours, theirs] = sides.map(|links| trie.cut(links, self.spans, true));
+        let [mut ours, mut theirs] = [ours?, theirs?].map(|links| Items::new(Walk::over(trie, &links)));
         while let Some(difference) = next_difference(&mut ours, &mut theirs)? {
-            found.push(difference);
+            self.found.push(difference);
+        }
+        Ok(())
+    }
+
+    fn read_pairs(&mut self) -> Result<()> {
+        let ([ours, theirs], [our_records, their_records]) =
+            (std::mem::take(&mut self.pairs), &mut self.records);
+        let (ours, theirs) =
+            (self.trie.read_leaves(&ours, our_records)?, self.trie.read_leaves(&theirs, their_records)?);
+        for (ours, theirs) in ours.iter().zip(&theirs) {
+            differences_of_pages(&ours.content, &theirs.content, &mut self.found);
         }
         Ok(())
     }

@@ -96,8 +96,10 @@ impl Warmth {
     /// their layout after the last time, and the memory that they took.
     async fn load_headers(&self, loaded: &mut Option<(Layout, u64)>) {
         let held = || self.chain.data().and_then(Data::store).map_or(0, |store| store.header_memory_bytes());
-        let layout =
-            self.life.state().and_then(|it| it.system().migration.is_none().then(|| it.system().layout));
+        let layout = self
+            .life
+            .state()
+            .and_then(|it| it.system().open_migration().is_none().then(|| it.system().layout));
         let is_due = |now: &Layout| loaded.is_none_or(|(layout, bytes)| layout != *now || held() < bytes / 2);
         let Some(layout) = layout.filter(|now| self.state_bytes() >= PIECE_BYTES && is_due(now)) else {
             return;
