@@ -1,24 +1,31 @@
-//! Times a follower's whole work on blocks of standard traffic: signatures, calls, roots and a synced commit.
+//! Times a follower's whole work on blocks of calls: signatures, calls, roots and a synced commit.
 //!
-//! `transfer_blocks make SNAPSHOT KEYS FILE CALLS BLOCKS PROTOCOL` signs and proposes the blocks once.
-//! `transfer_blocks run SNAPSHOT FILE THREADS` runs them, checks each header, and prints the means of the
-//! later half in microseconds a call. Both work on a copy of the state beside FILE.
+//! Both commands work on a copy of the state beside FILE. A file that one build has made can be run by another, which
+//! must then reach the same roots, receipts and postings.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use clap::{Args, Parser, ValueEnum};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
+use serde_json::json;
 use std::{
     collections::HashMap,
     error::Error,
     fs,
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
 };
 use stepwise_chain::Snapshot;
 use stepwise_engine::{Runtimes, State, all_signed};
-use stepwise_offline::traffic::{SAMPLE_ACCOUNTS, Traffic};
+use stepwise_offline::traffic::{Account, Call, SAMPLE_ACCOUNTS, Traffic};
 use stepwise_state::{OsDisk, Store};
-use stepwise_types::{Block, Genesis, Nonce, Params, Protocol, Transaction, encode};
+use stepwise_types::{
+    Block, Genesis, Nonce, Outcome, Params, Protocol, PublicKey, Transaction, encode,
+    governance::{Ceiling, Mode},
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -27,69 +34,159 @@ const STAGES: [&str; 5] = ["cleaner", "signatures", "calls", "roots", "commit"];
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
-fn main() -> Result<()> {
-    let arguments = Vec::from_iter(std::env::args().skip(1));
-    match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
-        ["make", snapshot, keys, file, calls, blocks, protocol] => {
-            let protocol = Protocol::known().iter().find(|it| it.version.to_string() == protocol);
-            let (snapshot, protocol) = (open(snapshot)?, *protocol.ok_or("no such protocol")?);
-            let blocks = on_copy(&snapshot, file, protocol, |store, state| {
-                make(store, state, Path::new(keys), calls.parse()?, blocks.parse()?)
-            })?;
-            Ok(fs::write(file, encode(&(protocol, blocks)))?)
-        }
-        ["run", snapshot, file, threads] => {
-            let (protocol, blocks): (Protocol, Vec<Block>) = borsh::from_slice(&fs::read(file)?)?;
-            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.parse()?);
-            let pool = pool.thread_name(|_| "block".to_owned()).build()?;
-            on_copy(&open(snapshot)?, file, protocol, |store, state| pool.install(|| run(store, state, &blocks)))
-        }
-        _ => Err("usage: transfer_blocks make SNAPSHOT KEYS FILE CALLS BLOCKS PROTOCOL | run SNAPSHOT FILE THREADS".into()),
-    }
+#[derive(Parser)]
+enum Command {
+    /// Signs and proposes the blocks once.
+    Make(Make),
+    /// Runs them, checks each header, and prints the means of the later half in microseconds a call.
+    Run { snapshot: PathBuf, file: PathBuf, threads: usize },
 }
 
-fn open(snapshot: &str) -> Result<Snapshot> {
-    Ok(Snapshot::open(snapshot, Runtimes::default())?)
+#[derive(Args)]
+struct Make {
+    snapshot: PathBuf,
+    keys: PathBuf,
+    file: PathBuf,
+    calls: usize,
+    blocks: usize,
+    protocol: u32,
+    /// The first block enacts this module. No block sweeps, so calls convert all that they touch.
+    #[arg(long)]
+    upgrade: Option<PathBuf>,
+    /// Makes that upgrade provisional.
+    #[arg(long)]
+    provisional: bool,
+    #[arg(long, value_enum, default_value = "standard")]
+    shape: Shape,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Shape {
+    Standard,
+    /// Transfers among a million accounts, of which none is busier than another.
+    Even,
+    /// Every transfer goes to one account.
+    Hub,
+    /// Every call places a hold.
+    Holds,
+    /// A quarter of the transfers ask for too much.
+    Failing,
+    /// A quarter of the calls open an account.
+    Opening,
+    /// Under `marrow-v4.1`: the member with the fifth busiest account is over its limit.
+    Limited,
+}
+
+/// What happens before the first block.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Setup {
+    protocol: Protocol,
+    upgrade: Option<Vec<u8>>,
+    is_provisional: bool,
+    operators_call: Option<String>,
+}
+
+fn main() -> Result<()> {
+    match Command::parse() {
+        Command::Make(options) => {
+            let snapshot = Snapshot::open(&options.snapshot, Runtimes::default())?;
+            let traffic = Traffic::over(snapshot.state(), 0, SAMPLE_ACCOUNTS, Box::new(|_| true))?;
+            let traffic = traffic.ok_or("the snapshot has no accounts")?;
+            let limit =
+                |it: &Account| json!({"set_limit": {"account": it.id, "floor": u64::MAX.to_string()}});
+            let limited = traffic.sampled().get(4).filter(|_| options.shape == Shape::Limited);
+            let setup = Setup {
+                protocol: Protocol::numbered(options.protocol).ok_or("no such protocol")?,
+                upgrade: options.upgrade.as_ref().map(fs::read).transpose()?,
+                is_provisional: options.provisional,
+                operators_call: limited.map(|account| limit(account).to_string()),
+            };
+            let blocks = on_copy(&snapshot, &options.file, &setup, |store, state| {
+                options.make(store, state, traffic)
+            })?;
+            Ok(fs::write(&options.file, encode(&(setup, blocks)))?)
+        }
+        Command::Run { snapshot, file, threads } => {
+            let (setup, blocks): (Setup, Vec<Block>) = borsh::from_slice(&fs::read(&file)?)?;
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
+            let pool = pool.thread_name(|_| "block".to_owned()).build()?;
+            let snapshot = Snapshot::open(snapshot, Runtimes::default())?;
+            on_copy(&snapshot, &file, &setup, |store, state| pool.install(|| run(store, state, &blocks)))
+        }
+    }
 }
 
 /// Founds a chain on a copy of the snapshot, with room for large blocks.
 fn on_copy<T>(
     snapshot: &Snapshot,
-    file: &str,
-    protocol: Protocol,
+    file: &Path,
+    setup: &Setup,
     work: impl FnOnce(&Store, State) -> Result<T>,
 ) -> Result<T> {
     let scratch = tempfile::tempdir_in(std::path::absolute(file)?.parent().ok_or("FILE is in no folder")?)?;
     let disk = Arc::new(OsDisk::new(scratch.path()));
     snapshot.store().copy_to(disk.clone())?;
     let store = Store::open(disk)?;
-    let params = Params { protocol, ..Params::for_devnet(Duration::from_secs(6), 16) };
-    let state = snapshot.state_in(&store, &Genesis { params, ..snapshot.genesis().clone() })?;
+    let params = Params { protocol: setup.protocol, ..Params::for_devnet(Duration::from_secs(6), 16) };
+    let mut state = snapshot.state_in(&store, &Genesis { params, ..snapshot.genesis().clone() })?;
+    if let Some(call) = &setup.operators_call {
+        state = state.after_operators_call(call)?.ok_or("the operators' call fails")?;
+    }
+    if let Some(code) = &setup.upgrade {
+        state =
+            state.rehearsal_as(code, Mode::forward(setup.is_provisional), Ceiling::default(), params)??;
+    }
     state.compile_ahead()?;
     work(&store, state)
 }
 
-fn make(store: &Store, mut state: State, keys: &Path, calls: u128, count: usize) -> Result<Vec<Block>> {
-    let keys = stepwise_client::keys::read(keys)?;
-    let keys = HashMap::<_, _>::from_iter(keys.iter().map(|key| (key.public(), key)));
-    let traffic = Traffic::over(&state, 0, SAMPLE_ACCOUNTS, Box::new(|_| true))?;
-    let (mut traffic, mut blocks) = (traffic.ok_or("the snapshot has no accounts")?, Vec::new());
-    for _ in 0..count {
-        let texts = Vec::from_iter((0..calls).map(|index| {
-            let call = traffic.next_call();
-            (index, traffic.accounts()[call.sender()].owner, call.to_json(traffic.accounts()))
-        }));
-        let sign = |(index, owner, call): (u128, _, String)| {
-            let nonce = Nonce(index.to_be_bytes());
-            Transaction::sign(state.chain_id(), keys[&owner], state.height() + 50, nonce, call)
-        };
-        let transactions = texts.into_par_iter().map(sign).collect();
-        let proposal = state.draft()?.propose(0, 0, Vec::new(), transactions, &|| true)?;
-        store.commit(proposal.applied.state.tree(), &[])?;
-        state = proposal.applied.state;
-        blocks.push(proposal.block);
+impl Make {
+    fn make(&self, store: &Store, mut state: State, mut traffic: Traffic) -> Result<Vec<Block>> {
+        let keys = stepwise_client::keys::read(&self.keys)?;
+        let keys = HashMap::<_, _>::from_iter(keys.iter().map(|key| (key.public(), key)));
+        let (mut random, mut blocks) = (ChaCha8Rng::seed_from_u64(0), Vec::new());
+        for _ in 0..self.blocks {
+            let texts = Vec::from_iter((0..self.calls).map(|_| self.shape.call(&mut traffic, &mut random)));
+            let sign = |(index, (owner, call)): (usize, _)| {
+                let nonce = Nonce((index as u128).to_be_bytes());
+                Transaction::sign(state.chain_id(), keys[&owner], state.height() + 50, nonce, call)
+            };
+            let transactions = texts.into_par_iter().enumerate().map(sign).collect();
+            let proposal = state.draft()?.propose(0, 0, Vec::new(), transactions, &|| true)?;
+            store.commit(proposal.applied.state.tree(), &[])?;
+            let receipts = &proposal.applied.receipts;
+            let failed = receipts.iter().filter(|it| it.outcome != Outcome::Succeeded).count();
+            println!("{} calls, of which {failed} failed", receipts.len());
+            state = proposal.applied.state;
+            blocks.push(proposal.block);
+        }
+        Ok(blocks)
     }
-    Ok(blocks)
+}
+
+impl Shape {
+    /// The next call's signer and text.
+    fn call(self, traffic: &mut Traffic, random: &mut ChaCha8Rng) -> (PublicKey, String) {
+        let (standard, is_odd) = (traffic.next_call(), random.random_ratio(1, 4));
+        let [one, other] = [(); 2].map(|()| random.random_range(0..traffic.sampled().len()));
+        let (sender, number) = (standard.sender(), random.random_range(0..1 << 63));
+        let call = match (self, standard) {
+            (Self::Even, _) => Call::Transfer { from: one, to: other, amount: 1 },
+            (Self::Hub, _) => Call::Transfer { from: one, to: 0, amount: 1 },
+            (Self::Holds, _) => {
+                Call::PlaceHold { account: sender, hold: number, amount: 1, memo: "card".into() }
+            }
+            (Self::Failing, Call::Transfer { from, to, .. }) if is_odd => {
+                Call::Transfer { from, to, amount: 1 << 60 }
+            }
+            (Self::Opening, _) if is_odd => {
+                let open = json!({"open": {"account": format!("new{number}")}});
+                return (traffic.accounts()[sender].owner, open.to_string());
+            }
+            (_, standard) => standard,
+        };
+        (traffic.accounts()[call.sender()].owner, call.to_json(traffic.accounts()))
+    }
 }
 
 fn run(store: &Store, mut state: State, blocks: &[Block]) -> Result<()> {
