@@ -3,8 +3,9 @@
 use crate::{
     ApplyError, Conversion, Fault, Stager, State, Worked, all_signed,
     calls::due::{DueShare, Schedules},
+    calls::intake::{Fate, LeftOut},
     calls::{Deferred, Traced},
-    execution::{Execution, Fate, LeftOut},
+    execution::Execution,
     ledger::Stored,
     migration::stager::{Adopted, Census},
     migration::sweep::{Stage, Sweep},
@@ -325,7 +326,7 @@ impl Draft {
         };
         for next in iter::once(std::mem::take(batch)).chain(late.take_while(|_| in_time())) {
             *batch = next;
-            let fates = execution.transactions(batch, has_room, in_time)?;
+            let fates = execution.transactions(batch, &has_room, Some(in_time))?;
             let is_whole = fates.len() == batch.len() && fates.last().is_none_or(|(_, fate)| has_room(fate));
             body.transactions.reserve(fates.len());
             for (transaction, (id, fate)) in batch.drain(..).zip(fates) {
@@ -408,7 +409,7 @@ impl Draft {
             added.map_err(|error| ApplyError::Invalid(format!("a governance message: {error}")))?;
         }
         if let Some((id, Err(left_out))) =
-            execution.transactions(&body.transactions, Result::is_ok, &|| true)?.pop()
+            execution.transactions(&body.transactions, &Result::is_ok, None)?.pop()
         {
             return Err(ApplyError::Invalid(format!("transaction {id}: {left_out}")));
         }

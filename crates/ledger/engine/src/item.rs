@@ -39,9 +39,16 @@ pub fn header_value(layout: Layout, generation: Generation, account: &str, body:
     [&header_start(layout, generation, account.as_bytes())[..], account.as_bytes(), body].concat()
 }
 
-/// What comes before the id in that value.
+/// The bytes before the id in that value.
+pub(crate) const HEADER_START_BYTES: usize = 5;
+
+/// Those bytes.
 #[inline]
-pub(crate) fn header_start(layout: Layout, generation: Generation, account: &[u8]) -> [u8; 5] {
+pub(crate) fn header_start(
+    layout: Layout,
+    generation: Generation,
+    account: &[u8],
+) -> [u8; HEADER_START_BYTES] {
     let ([a, b], [c, d]) = (layout.to_be_bytes(), generation.to_be_bytes());
     [a, b, c, d, u8::try_from(account.len()).expect("the vm bounds account ids")]
 }

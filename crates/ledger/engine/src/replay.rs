@@ -1,14 +1,15 @@
 //! The second half of the offline reference: finalized calls, run on fully converted accounts.
 
 use crate::{
-    ApplyError, Conversion, Fault, State, System,
+    ApplyError, CALLS_PER_THREAD, Conversion, Fault, State, System,
     calls::due::Schedules,
-    calls::{BATCH, Calls, Logic, Preparer},
+    calls::{BATCH, Call, Calls, Gate, Logic, Ran, Tally},
     governance::Governance,
     governance::write_list::WriteList,
     ledger::Stored,
     records::{self, Changes},
 };
+use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::Tree;
 use stepwise_types::{
@@ -26,6 +27,21 @@ pub struct Replay {
     conversion: Option<Conversion>,
     /// The modules that a return or a register may need: those of the state before, and each that has run since.
     modules: BTreeMap<Hash, Runtime>,
+}
+
+/// What became of some calls, all of which are admitted.
+#[derive(Default)]
+struct Results(Vec<Ran>);
+
+impl Gate for Results {
+    fn admits(&self, _: &Tally) -> bool {
+        true
+    }
+
+    fn ended(&mut self, ran: Option<Ran>, _: &Tally) -> bool {
+        self.0.extend(ran);
+        true
+    }
 }
 
 impl Replay {
@@ -95,8 +111,7 @@ impl Replay {
             now,
             u64::MAX,
         )?;
-        calls.write_list = WriteList::of(&self.system);
-        let mut preparer = Preparer::new(runtime, stored);
+        calls.tally.write_list = WriteList::of(&self.system);
 
         let mut schedules = Schedules::new(&self.system, block.header.time_ms);
         self.system.migration.take_if(|_| sweep_ends);
@@ -129,19 +144,23 @@ impl Replay {
 
         let mut receipts = Vec::with_capacity(block.body.transactions.len());
         for batch in block.body.transactions.chunks(BATCH) {
-            let mut loaded = calls.load(preparer.prepare(&Vec::from_iter(batch), u64::MAX)?)?;
-            for transaction in batch {
-                let ran = calls.run(&mut loaded)?;
+            let (mut offered, mut results) = (Vec::from_iter(batch.iter().map(Call::of)), Results::default());
+            offered.par_chunks_mut(CALLS_PER_THREAD).try_for_each(|calls| {
+                let mut instance = runtime.instance()?;
+                calls.iter_mut().try_for_each(|call| call.prepare(&mut instance))
+            })?;
+            calls.run(&mut offered, &mut results)?;
+            for (transaction, ran) in batch.iter().zip(results.0) {
                 let (id, expires) = (transaction.id(&self.chain_id), transaction.expires);
                 receipts.push(Receipt { id, expires, outcome: ran.map_err(|deferred| differs(&deferred))? });
             }
         }
-        let receipts = Receipts { list: receipts, postings: calls.journal.take() };
+        let receipts = Receipts { list: receipts, postings: calls.tally.journal.take() };
         if receipts_hash(&receipts) != block.header.receipts_hash {
             return Err(differs(&"its receipts differ from those of the offline reference"));
         }
         let mut changes = Changes::default();
-        WriteList::record(calls.write_list.take(), &mut changes, &tree, &self.system)?;
+        WriteList::record(calls.tally.write_list.take(), &mut changes, &tree, &self.system)?;
         let written = calls.finish()?;
         self.tree = changes.apply(&crate::registers::add(&written.tree, written.entering)?)?;
         Ok(())

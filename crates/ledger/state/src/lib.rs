@@ -39,6 +39,7 @@ pub use builder::{Builder, Pages, RootBuilder};
 pub use bytes::Bytes;
 pub use disk::{Disk, DiskFile, DiskLock, MemDisk, OsDisk, Unreadable};
 pub use fault::{Fault, Result};
+pub use format::hashes::hash_each;
 pub use format::{
     Change, ChangeRef, MAX_KEY_BYTES, MAX_VALUE_BYTES, Range, Roots, Totals, ledger_root, page::Batch,
 };

@@ -93,7 +93,7 @@ fn main() -> Result<()> {
             let traffic = Traffic::over(snapshot.state(), 0, SAMPLE_ACCOUNTS, Box::new(|_| true))?;
             let traffic = traffic.ok_or("the snapshot has no accounts")?;
             let limit =
-                |it: &Account| json!({"set_limit": {"account": it.id, "floor": u64::MAX.to_string()}});
+                |it: &Account| json!({"set_limit": {"account": it.id, "floor": i64::MAX.to_string()}});
             let limited = traffic.sampled().get(4).filter(|_| options.shape == Shape::Limited);
             let setup = Setup {
                 protocol: Protocol::numbered(options.protocol).ok_or("no such protocol")?,

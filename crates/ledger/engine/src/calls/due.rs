@@ -100,7 +100,7 @@ impl Schedules {
         for schedule in std::mem::take(&mut self.open) {
             busy.extend(first_due(calls, &schedule, None, self.time_ms)?.map(|_| schedule));
         }
-        let (start, parts, mut dues) = (calls.weight, busy.len() as u64, Vec::new());
+        let (start, parts, mut dues) = (calls.tally.weight, busy.len() as u64, Vec::new());
         for (part, schedule) in (1..).zip(busy) {
             let has_room = |weight: u64, bytes: u64| {
                 weight - start < share.weight / parts * part
@@ -149,7 +149,10 @@ impl<'s> Cursor<'s> {
             due.passed += 1;
             let is_full = due.passed == MAX_PASSED || due.skipped.len() == MAX_SKIPPED;
             if is_full
-                || !has_room(calls.weight + SKIP_WEIGHT * due.skipped.len() as u64, calls.written_bytes())
+                || !has_room(
+                    calls.tally.weight + SKIP_WEIGHT * due.skipped.len() as u64,
+                    calls.tally.written_bytes,
+                )
             {
                 break;
             }

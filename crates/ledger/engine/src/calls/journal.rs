@@ -1,12 +1,11 @@
 //! Collects the postings of a block's calls, under a protocol that commits to them.
 
-use super::prepare::Prepared;
 use stepwise_types::{
     Outcome, Rules,
     limits::MAX_POSTINGS_BYTES,
     postings::{CallPostings, Origin, Postings, PostingsWriter},
 };
-use stepwise_vm::{Failure, Signer, WriteSet};
+use stepwise_vm::Signer;
 
 /// The postings so far.
 pub(crate) struct Journal(Option<PostingsWriter>);
@@ -33,13 +32,6 @@ impl Journal {
     /// Ends the block.
     pub fn take(&mut self) -> Postings {
         self.0.take().map(PostingsWriter::finish).unwrap_or_default()
-    }
-}
-
-impl Prepared<'_> {
-    /// Its postings, once it has run. Any thread can work them out.
-    pub(super) fn postings(&self, result: &Result<&WriteSet, Failure>) -> CallPostings {
-        result.as_ref().map(|writes| writes.postings(self.call)).unwrap_or_default()
     }
 }
 

@@ -1,72 +1,101 @@
 //! Runs a block's calls, and weighs them. The result is that of running them one by one, in order.
+//!
+//! Calls are [prepared](Call::prepare) and loaded in batches, and run in a [pass] on all cores. A call at which a pass
+//! ends runs alone, and the next pass starts after it.
 
 pub(crate) mod admission;
-mod ahead;
 pub(crate) mod due;
 pub(crate) mod former_owners;
+pub(crate) mod intake;
 mod journal;
 mod logic;
 pub(crate) mod long_lived;
 pub(crate) mod numbering;
+mod pass;
 mod prepare;
 pub(crate) mod recent;
 pub(crate) mod signatures;
+mod tally;
 
 pub(crate) use logic::Logic;
-pub(crate) use prepare::{BATCH, Batch, Preparer};
+pub(crate) use prepare::Call;
+pub(crate) use tally::Tally;
 
 use crate::{
     Fault, Holds, State,
     calls::former_owners::Watch,
-    error::clipped,
-    governance::write_list::WriteList,
-    ledger::{Halted, Ledger, Stored, Version, Write, Written},
-    migration::fold::Obstacle,
-    registers::Effects,
-    weight::{self, Usage},
+    ledger::{Halted, Ledger, Stored, Written},
 };
-use ahead::{Ahead, LastUses, Right};
-use journal::Journal;
-use logic::Executor;
-use prepare::Prepared;
+use logic::{Executor, Wanted};
+use pass::{Passed, Passes};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
-use stepwise_state::{Range, Tree};
-use stepwise_types::{Outcome, Rules, Transaction, governance::Message, postings::CallPostings};
-use stepwise_vm::{Block, Failure, Instance, Metered, Place, Runtime, Signer, Stop};
+use stepwise_state::Tree;
+use stepwise_types::{Outcome, Rules, Transaction, governance::Message};
+use stepwise_vm::{Block, Instance, Place, Runtime, Signer, Stop};
+use tally::Objection;
 
 /// The calls that a thread checks at a time. Admitting no more than these uses only the calling thread.
 pub const CALLS_PER_THREAD: usize = 64;
 
-/// About this many entries are read before any is weighed. Each has up to 64 KiB.
-const ENTRIES_AT_ONCE: usize = 1024;
+/// Calls that are prepared together. It bounds the work between two checks of weight or time.
+pub(crate) const BATCH: usize = 4096;
+
+/// The items that are loaded together weigh no more than the block has left, within these bounds. They are read and
+/// converted before any call is weighed, so nothing else limits that work and its memory.
+const LOAD_WEIGHT: [u64; 2] = [1 << 22, 1 << 27];
+
+/// A pass that ends within this many calls has cost more than it gained.
+const SHORT_PASS: usize = 64;
 
 /// The calls of one block, on top of its stored accounts.
 pub(crate) struct Calls<'a> {
     logic: Logic<'a>,
     pub ledger: Ledger<'a>,
-    last_uses: LastUses,
-    /// The weight of the calls so far.
-    pub weight: u64,
-    /// The most that they may weigh.
-    pub room: u64,
-    /// What they have done.
-    pub usage: Usage,
-    /// Their honest weight, which is the same under every protocol.
-    pub honest_weight: u64,
-    /// The most of that which a leader takes.
-    pub honest_room: u64,
-    /// The large accounts for which calls were left out.
-    pub awaited: BTreeSet<String>,
-    /// The calls that have succeeded, for a tool that asks.
-    pub trace: Option<Vec<Traced>>,
-    pub journal: Journal,
-    /// Present in a block whose writes are listed for a correction.
-    pub write_list: Option<WriteList>,
+    pub tally: Tally,
     /// Absent if no change of owner is listed.
     pub watch: Option<Watch>,
-    /// Whether the current call is a correction's.
-    is_correcting: bool,
+    /// For the calls that run alone, once there is one.
+    executor: Option<Executor<'a>>,
+    passes: Passes,
+    fallback: Fallback,
+}
+
+/// Decides which of the offered calls a block takes. It hears of each once, in order, and on any thread.
+pub(crate) trait Gate: Send {
+    /// How many more calls are worth loading now. With none, no more run.
+    fn worth_loading(&mut self, _: &Tally) -> usize {
+        usize::MAX
+    }
+
+    /// Whether the next call may run.
+    fn admits(&self, tally: &Tally) -> bool;
+
+    /// Takes what became of that call, which is nothing unless it was admitted. Says whether to go on.
+    fn ended(&mut self, ran: Option<Ran>, tally: &Tally) -> bool;
+}
+
+/// Bounds the cost of the calls that end a pass.
+///
+/// A pass is offered four times the calls that the one before has ended, so it undoes no more than that. After each
+/// short pass in a row, twice as many calls run alone. So the worst block costs about as much as on one core.
+struct Fallback {
+    offered: usize,
+    /// The calls that run alone before the next pass, and those that would after another short one.
+    alone: usize,
+    stretch: usize,
+}
+
+impl Fallback {
+    fn after(&mut self, ended: usize, offered: usize) {
+        if ended == offered {
+            self.offered = self.offered.max(4 * ended);
+            return;
+        }
+        self.offered = 4 * ended.max(SHORT_PASS);
+        (self.alone, self.stretch) =
+            if ended < SHORT_PASS { (self.stretch, BATCH.min(2 * self.stretch)) } else { (1, SHORT_PASS) };
+    }
 }
 
 /// What a call that succeeded wrote.
@@ -86,14 +115,6 @@ pub type Bodies = BTreeMap<RecordName, Option<Vec<u8>>>;
 /// An account's id, and the sub-key if the record is an entry.
 pub type RecordName = (Vec<u8>, Option<Vec<u8>>);
 
-/// A batch whose headers are in the ledger, with the entries of its first calls. Each of its calls must be run or skipped, in order.
-pub(crate) struct Loaded<'c> {
-    calls: Vec<Prepared<'c>>,
-    /// Absent if one thread is enough, and past those calls.
-    ahead: Option<Ahead>,
-    next: usize,
-}
-
 /// Why a call stays out of the block. It has no outcome, and may run in a later one.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Deferred {
@@ -110,64 +131,38 @@ pub(crate) enum Deferred {
 }
 
 /// A call's outcome, or why it has none.
-type Ran = Result<Outcome, Deferred>;
+pub(crate) type Ran = Result<Outcome, Deferred>;
 
 impl<'a> Calls<'a> {
     pub fn new(logic: Logic<'a>, stored: Stored<'a>, block: Block, room: u64) -> Result<Self, Fault> {
         Ok(Self {
-            journal: Journal::new(logic.rules),
+            tally: Tally::new(logic.rules, room),
             logic,
             ledger: Ledger::new(stored, block),
-            last_uses: LastUses::default(),
-            weight: 0,
-            room,
-            usage: Usage::default(),
-            honest_weight: 0,
-            honest_room: u64::MAX,
-            awaited: BTreeSet::new(),
-            trace: None,
-            write_list: None,
             watch: None,
-            is_correcting: false,
+            executor: None,
+            passes: Passes::default(),
+            fallback: Fallback { offered: BATCH, alone: 0, stretch: SHORT_PASS },
         })
     }
 
-    /// Makes room for the accounts of about this many calls.
-    pub fn reserve(&mut self, calls: usize) {
-        self.ledger.reserve(calls);
-    }
-
-    /// Takes in the next batch of a [`Preparer`] that serves this block alone. It reads the calls' entries until
-    /// those alone would fill the block. A later call that does get its turn reads its own.
-    pub fn load<'c>(&mut self, Batch { calls, headers, first }: Batch<'c>) -> Result<Loaded<'c>, Fault> {
-        self.ledger.take_headers(first, headers);
-        let (mut loaded, mut weight) = (0, self.weight);
-        while loaded < calls.len() && weight <= self.room {
-            let mut entries = Vec::new();
-            while let Some(call) = calls.get(loaded).filter(|_| entries.len() < ENTRIES_AT_ONCE) {
-                entries.extend(call.named().filter_map(|(number, _, entry)| Some((number, entry?))));
-                loaded += 1;
+    /// Offers prepared calls to the block. Gives false if the `gate` has stopped that.
+    pub fn run(&mut self, mut calls: &mut [Call<'_>], gate: &mut dyn Gate) -> Result<bool, Fault> {
+        while !calls.is_empty() {
+            let wanted @ 1.. = gate.worth_loading(&self.tally).min(calls.len()) else { return Ok(false) };
+            let most = self.tally.left().clamp(LOAD_WEIGHT[0], LOAD_WEIGHT[1]);
+            let count = prepare::load(&mut self.ledger, &mut calls[..wanted], most)?;
+            if !self.run_loaded(&calls[..count], gate)? {
+                return Ok(false);
             }
-            weight = weight.saturating_add(self.ledger.prefetch(entries)?);
+            calls = &mut calls[count..];
         }
-        let is_parallel = loaded > CALLS_PER_THREAD && rayon::current_num_threads() > 1;
-        Ok(Loaded {
-            ahead: is_parallel.then(|| Ahead::plan(&calls[..loaded], &mut self.ledger, &mut self.last_uses)),
-            calls,
-            next: 0,
-        })
+        Ok(true)
     }
 
     /// Runs a call that was not prepared.
     pub fn run_alone(&mut self, signer: Signer, call: &str) -> Result<Ran, Fault> {
-        self.run_now(&Prepared {
-            signer,
-            call,
-            is_long_lived: false,
-            gas: 0,
-            places: Default::default(),
-            accounts: Default::default(),
-        })
+        self.run_now(&Call::new(signer, call))
     }
 
     /// Runs the operators' call of a message. A correction's gets a mark on each record that the block or `tree` lists,
@@ -176,168 +171,74 @@ impl<'a> Calls<'a> {
         if !matches!(message, Message::Correction(_)) {
             return self.run_alone(Signer::Operators, call);
         }
-        let list = self.write_list.take();
+        let list = self.tally.write_list.take();
         let marked = list.as_ref().map_or(Ok(call.into()), |list| list.mark(tree, call))?;
-        self.is_correcting = true;
+        self.tally.is_correcting = true;
         let ran = self.run_alone(Signer::Operators, &marked)?;
-        self.is_correcting = false;
-        self.write_list = list;
+        self.tally.is_correcting = false;
+        self.tally.write_list = list;
         if let (Ok(Outcome::Succeeded), Some(traced)) =
-            (&ran, self.trace.as_mut().and_then(|it| it.last_mut()))
+            (&ran, self.tally.trace.as_mut().and_then(|it| it.last_mut()))
         {
             traced.authorized = Some(call.to_owned());
         }
         Ok(ran)
     }
 
-    /// Runs the batch's next call.
-    pub fn run(&mut self, batch: &mut Loaded<'_>) -> Result<Ran, Fault> {
-        let index = batch.advance(self)?;
-        let call = &batch.calls[index];
-        if let Some(Right { gas, result, version, postings, effects }) =
-            batch.ahead.as_ref().and_then(|it| it.right(index, call, &mut self.ledger))
-        {
-            return self.settle(
-                call,
-                gas,
-                result.as_deref().map_err(|failure| *failure),
-                (postings, effects),
-                version,
-            );
-        }
-        self.run_now(call)
-    }
-
-    /// Leaves the batch's next call out.
-    pub fn skip(&self, batch: &mut Loaded<'_>) -> Result<(), Fault> {
-        batch.advance(self).map(drop)
-    }
-
-    /// About how many bytes the calls so far add to the roots and the commit.
-    pub fn written_bytes(&self) -> u64 {
-        self.ledger.written_bytes
-    }
-
     pub fn finish(self) -> Result<Written, Fault> {
         self.ledger.finish()
     }
 
-    /// Runs a call on the ledger itself.
-    fn run_now(&mut self, call: &Prepared<'_>) -> Result<Ran, Fault> {
-        let deferred = match self.execute(&mut self.logic.executor()?, call) {
-            Ok(ran) => return Ok(ran),
-            Err(Halted::Blocked(account, Obstacle::Parked)) => Deferred::Parked(account),
-            Err(Halted::Blocked(account, Obstacle::Converting)) => {
-                // All at once, or each further account would cost the call another round of blocks.
-                for (id, _) in call.places.names().filter(|(id, _)| self.ledger.is_converting(id)) {
-                    self.awaited.insert(String::from_utf8_lossy(id).into_owned());
-                }
-                self.awaited.insert(account.clone());
-                Deferred::Converting(account)
+    fn run_loaded(&mut self, mut calls: &[Call<'_>], gate: &mut dyn Gate) -> Result<bool, Fault> {
+        let threads = rayon::current_num_threads();
+        while let Some(call) = calls.first() {
+            let Passed { ended, goes_on } =
+                if threads > 1 && calls.len() > SHORT_PASS && self.fallback.alone == 0 {
+                    let offered = &calls[..calls.len().min(self.fallback.offered)];
+                    let logic = (&self.logic, wanted(&self.watch, &self.tally));
+                    let passed =
+                        self.passes.run(offered, logic, (&mut self.ledger, &mut self.tally), gate)?;
+                    self.fallback.after(passed.ended, offered.len());
+                    passed
+                } else {
+                    self.fallback.alone = self.fallback.alone.saturating_sub(1);
+                    let ran = gate.admits(&self.tally).then(|| self.run_now(call)).transpose()?;
+                    Passed { ended: 1, goes_on: gate.ended(ran, &self.tally) }
+                };
+            if !goes_on {
+                return Ok(false);
             }
-            Err(Halted::Building(register)) => Deferred::Building(register),
-            Err(Halted::Fault(fault)) => return Err(fault),
-        };
-        self.ledger.discard();
-        Ok(Err(deferred))
+            calls = &calls[ended..];
+        }
+        Ok(true)
     }
 
-    fn execute(&mut self, executor: &mut Executor<'_>, call: &Prepared<'_>) -> Result<Ran, Halted> {
-        // The prefetch was work too, whether or not the call goes on to use it.
-        for (id, entry) in call.places.names() {
-            self.ledger.touch(id, entry).map_err(Halted::Fault)?;
-        }
-        let mut effects = Effects::default();
-        let ran = executor.execute(call, &mut self.ledger, &mut effects);
-        let Metered { gas, result } = ran.map_err(|stop| halted(stop, &mut self.ledger))?;
-        let postings = call.postings(&result);
-        let result = match result {
-            Ok(writes) => Ok(self.ledger.locate(writes)?),
-            Err(failure) => Err(failure),
+    /// Runs a call with the whole ledger in its reach.
+    fn run_now(&mut self, call: &Call<'_>) -> Result<Ran, Fault> {
+        let Self { logic, ledger, tally, watch, executor, .. } = self;
+        let executor = match executor {
+            Some(executor) => executor,
+            None => executor.insert(logic.executor()?),
         };
-        let version = self.ledger.new_versions(1);
-        self.settle(call, gas, result.as_deref(), (&postings, &effects), version).map_err(Halted::Fault)
-    }
-
-    /// Puts a call that has run into the block, if it fits. The ledger has charged it for what it touched.
-    fn settle(
-        &mut self,
-        call: &Prepared<'_>,
-        gas: u64,
-        result: Result<&[Write<'_>], &Failure>,
-        (postings, effects): (&CallPostings, &Effects),
-        version: Version,
-    ) -> Result<Ran, Fault> {
-        let unmet = if result.is_ok() { self.ledger.judge(effects)? } else { None };
-        let result = unmet.as_ref().map_or(result, Err);
-        let rules = self.logic.rules;
-        let (outcome, writes) = match result {
-            Ok(writes) => (Outcome::Succeeded, writes),
-            Err(failure) => (Outcome::Failed(rules.stored(clipped(failure.coded()))), &[][..]),
-        };
-        let listed = self.write_list.as_ref().map_or(Vec::new(), |list| {
-            let name = |write: &Write<'_>| WriteList::name(self.ledger.id_at(write.spot), write.sub_key);
-            writes.iter().map(name).filter(|name| !list.has_added(name)).collect()
-        });
-        let usage = Usage {
-            calls: 1,
-            call_bytes: call.call.len() as u64,
-            gas: call.gas + gas,
-            outcomes: call.is_long_lived.into(),
-            listed: listed.len() as u64,
-            ..self.ledger.usage(writes)
-        };
-        let (weight, honest_weight) = (usage.first_weight(rules), usage.at(&weight::PRICES));
-        if honest_weight > self.honest_room - self.honest_weight {
-            self.ledger.discard();
-            return Ok(Err(Deferred::TooHeavy(honest_weight)));
+        let mut done = executor.run(call, ledger, wanted(watch, tally))?.expect("everything is within reach");
+        let tree = ledger.stored().tree;
+        loop {
+            match tally.enter(call, &mut done, (&mut ledger.reach.books, tree))? {
+                Ok(ran) => return Ok(ran),
+                Err(Objection::Unmet(failure, judged)) => {
+                    done.fail(logic.rules, (&failure, judged), &mut ledger.reach)
+                }
+                Err(Objection::TooHeavy(weight)) => {
+                    done.trail.undo(&mut ledger.reach);
+                    return Ok(Err(Deferred::TooHeavy(weight)));
+                }
+            }
         }
-        if weight > self.room - self.weight || !self.journal.fits(call.signer, call.call, postings) {
-            self.ledger.discard();
-            return Ok(Err(Deferred::TooHeavy(weight)));
-        }
-        if let Some(trace) = self.trace.as_mut().filter(|_| result.is_ok()) {
-            let named = |write: &Write<'_>| {
-                let name = (self.ledger.id_at(write.spot).to_vec(), write.sub_key.map(<[u8]>::to_vec));
-                (name, write.body.map(<[u8]>::to_vec))
-            };
-            let operators_call = (call.signer == Signer::Operators).then(|| call.call.to_owned());
-            trace.push(Traced {
-                operators_call,
-                authorized: None,
-                writes: writes.iter().map(named).collect(),
-            });
-        }
-        self.journal.push(call.signer, call.call, &outcome, postings);
-        if result.is_ok() {
-            self.ledger.keep_effects(effects);
-        }
-        if let Some(watch) = &self.watch {
-            self.ledger.watch_owners(writes, self.is_correcting, |old, new| {
-                watch.may_move(old, new, !postings.is_empty())
-            });
-        }
-        self.ledger.keep(writes, version);
-        if let Some(list) = &mut self.write_list {
-            self.ledger.written_bytes += listed.len() as u64 * Range::System.page_bytes();
-            list.add(listed);
-        }
-        self.weight += weight;
-        self.honest_weight += honest_weight;
-        self.usage += usage;
-        Ok(Ok(outcome))
     }
 }
 
-impl Loaded<'_> {
-    /// The index of the next call, whose guess is then made.
-    fn advance(&mut self, block: &Calls<'_>) -> Result<usize, Fault> {
-        let Self { calls, ahead, next } = self;
-        let index = std::mem::replace(next, *next + 1);
-        ahead.take_if(|ahead| index >= ahead.calls());
-        ahead.as_mut().map(|ahead| ahead.guess(index, calls, &block.logic, &block.ledger)).transpose()?;
-        Ok(index)
-    }
+fn wanted<'w>(watch: &'w Option<Watch>, tally: &Tally) -> Wanted<'w> {
+    Wanted { watch: watch.as_ref(), writes: tally.trace.is_some() || tally.write_list.is_some() }
 }
 
 impl State {
@@ -379,7 +280,7 @@ impl State {
     pub fn try_weight(&self, transaction: &Transaction) -> Result<Option<u64>, Fault> {
         self.trying(|calls| {
             let ran = calls.run_alone(Signer::Member(transaction.signer), &transaction.call)?;
-            Ok(ran.is_ok().then_some(calls.honest_weight))
+            Ok(ran.is_ok().then_some(calls.tally.honest_weight))
         })
     }
 

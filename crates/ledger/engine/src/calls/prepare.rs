@@ -1,118 +1,83 @@
-//! The work on a block's calls that no other call can affect, so that it may run while earlier ones do.
+//! The work on a block's calls before they run: asking what each will touch, and loading that.
 
-use super::for_each_call;
-use crate::{
-    Fault,
-    calls::numbering::Numbering,
-    ledger::{Headers, Id, Stored},
-};
+use crate::{Fault, item::SETTINGS, ledger::Ledger};
 use smallvec::SmallVec;
 use stepwise_types::Transaction;
-use stepwise_vm::{Places, Runtime, Signer};
+use stepwise_vm::{Instance, Places, Signer};
 
-/// Calls that are prepared together. It bounds the work between two checks of weight or time.
-pub(crate) const BATCH: usize = 4096;
-
-/// After a block's first batch, more threads take more calls, so that they wait less for each other.
-const BATCH_PER_THREAD: usize = 2048;
-
-/// Prepares batches of one block, which must be loaded in order and with no other's between them.
-pub(crate) struct Preparer<'a> {
-    pub runtime: &'a Runtime,
-    stored: Stored<'a>,
-    /// The accounts whose headers were in a batch, numbered in that order.
-    fetched: Vec<Id>,
-    numbers: Numbering,
-    /// The calls that are worth offering for the next batch. Those past its end are prepared again.
-    pub width: usize,
-}
-
-/// Calls, and the stored headers that they are the first to name.
-pub(crate) struct Batch<'c> {
-    pub(super) calls: Vec<Prepared<'c>>,
-    pub(super) headers: Headers,
-    /// The number of the first header's account.
-    pub(super) first: usize,
-}
+/// About this many entries are read before any is weighed. Each has up to 64 KiB.
+const ENTRIES_AT_ONCE: usize = 1024;
 
 /// A call, and what it says that it will touch.
-pub(super) struct Prepared<'c> {
+pub(crate) struct Call<'c> {
     pub signer: Signer,
-    pub call: &'c str,
-    /// Whether the state keeps its outcome.
+    pub text: &'c str,
+    /// Whether the state keeps an outcome for it.
     pub is_long_lived: bool,
-    pub gas: u64,
-    pub places: Places,
-    /// The number of each place's account.
-    pub accounts: SmallVec<[u32; 4]>,
+    /// False if it will probably be left out without running. Nothing is then loaded for it, and it gets no turn.
+    pub is_expected: bool,
+    /// What asking for its places took.
+    pub(super) gas: u64,
+    pub(super) places: Places,
+    /// The numbers of their distinct accounts, without the settings, once it is loaded.
+    pub(super) accounts: SmallVec<[u32; 4]>,
 }
 
-impl Prepared<'_> {
-    /// Each place as the number of its account, its id and its sub-key.
-    pub fn named(&self) -> impl Iterator<Item = (u32, &[u8], Option<&[u8]>)> {
-        self.accounts.iter().zip(self.places.names()).map(|(number, (id, entry))| (*number, id, entry))
+impl<'c> Call<'c> {
+    /// A call that names nothing yet.
+    pub fn new(signer: Signer, text: &'c str) -> Self {
+        let (places, accounts) = Default::default();
+        Self { signer, text, is_long_lived: false, is_expected: true, gas: 0, places, accounts }
+    }
+
+    /// That of a transaction.
+    pub fn of(transaction: &'c Transaction) -> Self {
+        let call = Self::new(Signer::Member(transaction.signer), &transaction.call);
+        Self { is_long_lived: transaction.starts.is_some(), ..call }
+    }
+
+    /// Asks the runtime what it will touch. A call that fails here fails again when it runs, and that is its outcome.
+    #[inline]
+    pub fn prepare(&mut self, instance: &mut Instance) -> Result<(), Fault> {
+        let hint = instance.prepare(self.text)?;
+        (self.gas, self.places) = (hint.gas, hint.result.unwrap_or_default());
+        Ok(())
     }
 }
 
-impl Batch<'_> {
-    pub fn len(&self) -> usize {
-        self.calls.len()
-    }
-}
-
-impl<'a> Preparer<'a> {
-    pub fn new(runtime: &'a Runtime, stored: Stored<'a>) -> Self {
-        Self { runtime, stored, fetched: Vec::new(), numbers: Numbering::default(), width: BATCH }
-    }
-
-    /// Makes room for the accounts of about this many calls.
-    pub fn reserve(&mut self, calls: usize) {
-        self.fetched.reserve(calls + calls / 4);
-        self.numbers.reserve(calls, |at| &self.fetched[at]);
-    }
-
-    /// Asks the runtime what each call will touch, and reads those headers, on all cores. The batch
-    /// ends early once they are heavy, which in a fold is more than `most`, but never before its first call.
-    pub fn prepare<'c>(&mut self, transactions: &[&'c Transaction], most: u64) -> Result<Batch<'c>, Fault> {
-        let mut calls = for_each_call(self.runtime, transactions, |instance, transaction| {
-            let (signer, call) = (Signer::Member(transaction.signer), transaction.call.as_str());
-            let hint = instance.prepare(call)?;
-            // A call that fails here fails again when it runs, and that is its outcome.
-            let places = hint.result.unwrap_or_default();
-            Ok(Prepared {
-                signer,
-                call,
-                is_long_lived: transaction.starts.is_some(),
-                gas: hint.gas,
-                places,
-                accounts: SmallVec::new(),
-            })
-        })?;
-        let (known, mut new) = (self.fetched.len(), Vec::with_capacity(calls.len()));
-        let least = calls.first().map_or(0, |call| call.places.names().count());
-        for Prepared { places, accounts, .. } in &mut calls {
-            for (id, _) in places.names() {
-                let number = self.numbers.find(id, |at| &self.fetched[at]).unwrap_or(self.fetched.len());
-                if number == self.fetched.len() {
-                    new.push(id);
-                    self.fetched.push(Id::from_slice(id));
-                    self.numbers.insert(number, |at| &self.fetched[at]);
-                }
-                accounts.push(number as u32);
+/// Loads what the first `calls` name, on all cores, until that weighs about the `most`. Gives how many of them it has
+/// served, which is at least one.
+pub(super) fn load(ledger: &mut Ledger<'_>, calls: &mut [Call<'_>], most: u64) -> Result<usize, Fault> {
+    // How many accounts have a number after each call, and which calls name an entry.
+    let (mut ends, mut with_entries) = (Vec::with_capacity(calls.len()), Vec::new());
+    for (index, Call { places, accounts, is_expected, .. }) in calls.iter_mut().enumerate() {
+        accounts.clear();
+        for (id, entry) in places.names().filter(|_| *is_expected) {
+            let number = ledger.reach.number(id);
+            if id != SETTINGS.as_bytes() && !accounts.contains(&number) {
+                accounts.push(number);
+            }
+            if entry.is_some() && with_entries.last() != Some(&index) {
+                with_entries.push(index);
             }
         }
-        let headers = self.stored.headers(&new, least, most)?;
-        if !self.stored.folds() && headers.len() == new.len() {
-            self.width = BATCH.max(BATCH_PER_THREAD * rayon::current_num_threads().min(16));
-            return Ok(Batch { calls, headers, first: known });
-        }
-        for (number, unread) in (known + headers.len()..).zip(self.fetched.drain(known + headers.len()..)) {
-            self.numbers.remove(number, &unread);
-        }
-        let is_unread = |number: &u32| *number as usize >= self.fetched.len();
-        let end = calls.iter().position(|call| call.accounts.iter().any(is_unread));
-        self.width = (end.unwrap_or(self.width) * 2).min(BATCH);
-        calls.truncate(end.unwrap_or(calls.len()));
-        Ok(Batch { calls, headers, first: known })
+        ends.push(ledger.reach.len());
     }
+    let headers = ledger.load_headers(ends[0], most)?;
+    let served = ends.partition_point(|end| *end <= ledger.reach.len());
+    let mut rest = &with_entries[..with_entries.partition_point(|index| *index < served)];
+    // Headers that have used up the weight must not keep their calls from their entries.
+    let (mut weight, mut entries) = (headers.min(most / 2), Vec::new());
+    while let Some(next) = rest.first() {
+        if weight > most {
+            return Ok(*next);
+        }
+        while let Some(index) = rest.first().filter(|_| entries.len() < ENTRIES_AT_ONCE) {
+            entries.extend(calls[*index].places.names().filter_map(|(id, entry)| Some((id, entry?))));
+            rest = &rest[1..];
+        }
+        weight += ledger.load_entries(&entries)?;
+        entries.clear();
+    }
+    Ok(served)
 }

@@ -205,9 +205,11 @@ impl State {
             definers: self.definers()?,
         };
         let mut calls = Calls::new(logic, self.stored(conversion.as_ref()), block, u64::MAX)?;
-        calls.trace = Some(Vec::new());
+        calls.tally.trace = Some(Vec::new());
         Ok(calls.run_alone(Signer::Operators, call)?.ok().map(|outcome| match outcome {
-            Outcome::Succeeded => Ok(calls.trace.into_iter().flatten().next().expect("it has succeeded")),
+            Outcome::Succeeded => {
+                Ok(calls.tally.trace.into_iter().flatten().next().expect("it has succeeded"))
+            }
             Outcome::Failed(reason) => Err(in_words(reason)),
         }))
     }

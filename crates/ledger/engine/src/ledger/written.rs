@@ -1,15 +1,14 @@
 //! Stores a block's writes.
 
-use super::{Account, Body, Entries, Ledger, Slot, Stored, leading};
-use crate::{
-    Fault,
-    calls::former_owners::Rewritten,
-    item::{self, ENTRY_PREFIX_BYTES},
-    migration::fold::Restructured,
-    registers::CellList,
+use super::{
+    Account, Body, Ledger, Reach, Shared, Stored, Touched,
+    account::{Entries, Slot},
+    leading,
 };
+use crate::{Fault, calls::former_owners::Rewritten, item::ENTRY_PREFIX_BYTES, registers::CellList};
 use rayon::prelude::*;
 use smallvec::SmallVec;
+use std::collections::BTreeMap;
 use stepwise_state::{Batch, Change, Range, Tree, prefetch};
 
 /// The accounts that a thread takes at a time.
@@ -46,40 +45,29 @@ struct Changes {
 }
 
 impl Ledger<'_> {
-    /// The headers that [`Self::watch_owners`] has noted.
-    pub fn rewritten(&self) -> Vec<Rewritten> {
-        let header = |(index, (old, is_corrected)): (&u32, &(Body, bool))| {
-            let Account { id, header, .. } = self.account(*index);
-            let bodies = [old.to_vec(), self.body(*header).unwrap_or_default().to_vec()];
-            Rewritten {
-                account: String::from_utf8_lossy(id).into_owned(),
-                bodies,
-                is_corrected: *is_corrected,
-            }
+    /// Headers by their accounts' numbers, each from an earlier body and whether only a correction has changed that.
+    pub fn rewritten(&mut self, headers: BTreeMap<u32, (Body, bool)>) -> Vec<Rewritten> {
+        let header = |(number, (old, is_corrected)): (u32, (Body, bool))| {
+            let account = self.reach.account(number);
+            let bodies = [old.into_vec(), account.header.body().unwrap_or_default().to_vec()];
+            Rewritten { account: String::from_utf8_lossy(account.id()).into_owned(), bodies, is_corrected }
         };
-        self.rewritten.iter().map(header).collect()
+        headers.into_iter().map(header).collect()
     }
 
     /// Stores the writes, on all cores.
     pub fn finish(self) -> Result<Written, Fault> {
-        let Self { stored, mut accounts, slots, books, .. } = self;
-        let is_written = |it: &&mut Account| {
-            slots[it.header as usize].is_written()
-                || it.entries.as_ref().is_some_and(|it| !it.written.is_empty())
-        };
-        let written = accounts.par_iter_mut().with_min_len(SHARE).filter(is_written);
+        let Self { stored, reach: Touched { mut accounts, books, .. }, .. } = self;
+        let written = accounts.par_iter_mut().with_min_len(SHARE).map(|Shared(account)| account.get_mut());
         let mut written: Vec<_> =
-            written.map(|account| (leading(&account.key), account.header, account)).collect();
-        written.par_sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.2.key.cmp(&b.2.key)));
-        let share = |mut accounts: &mut [(u64, u32, &mut Account)]| {
+            written.filter(|it| it.is_written()).map(|account| (leading(&account.key), account)).collect();
+        written.par_sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.key.cmp(&b.1.key)));
+        let share = |mut accounts: &mut [(u64, &mut Account)]| {
             let headers = Batch::with_capacity(accounts.len() * USUAL_HEADER_BYTES);
             let mut changes = Changes { headers, ..Changes::default() };
-            while let Some((.., account)) = accounts.split_off_first_mut() {
-                if let Some((_, header, later)) = accounts.get(AHEAD) {
-                    prefetch(&**later);
-                    prefetch(&slots[*header as usize]);
-                }
-                changes.add(stored, account, &slots);
+            while let Some((_, account)) = accounts.split_off_first_mut() {
+                accounts.get(AHEAD).inspect(|(_, later)| prefetch(&**later));
+                changes.add(stored, account);
             }
             changes
         };
@@ -92,47 +80,43 @@ impl Ledger<'_> {
             all.entering.add(&share.entering);
         }
         let Changes { entries, old, entering, .. } = all;
-        let apply = || {
-            books
-                .finish(stored.tree.apply_borrowed(Range::Headers, &headers)?.apply(Range::Entries, entries)?)
-        };
-        let (tree, _) = rayon::join(apply, || rayon::join(|| drop(accounts), || drop(slots)));
-        Ok(Written { tree: tree?, old, entering })
+        let with_others = || books.finish(stored.tree.apply(Range::Entries, entries)?);
+        let (with_headers, (with_others, ())) = rayon::join(
+            || stored.tree.apply_borrowed(Range::Headers, &headers),
+            || rayon::join(with_others, || drop(accounts)),
+        );
+        Ok(Written { tree: with_others?.with_range_of(Range::Headers, &with_headers?), old, entering })
     }
 }
 
 impl Changes {
-    fn add(&mut self, stored: Stored<'_>, account: &mut Account, slots: &[Slot]) {
+    fn add(&mut self, stored: Stored<'_>, account: &mut Account) {
         let Self { headers, entries, old, entering } = self;
         let mut replace = |key: &[u8], slot: &Slot, items: usize| {
             if slot.is_old {
                 slot.entering.iter().for_each(|cells| entering.add(cells));
-                let (key, is_deleted) = (SmallVec::from_slice(key), slot.body.is_none());
+                let (key, is_deleted) = (SmallVec::from_slice(key), slot.body().is_none());
                 old.push(Replaced { key, items: items as u64, is_deleted });
             }
         };
-        let (layout, slot) = (stored.layout, &slots[account.header as usize]);
-        if slot.is_written() || slot.is_old && stored.folds() {
-            let body = slot.body.as_ref().expect("the vm deletes no header, and writes no entry without one");
-            let start = item::header_start(layout, account.generation, &account.id);
-            headers.push(&account.key.0, &start);
-            headers.extend_last(&account.id);
-            headers.extend_last(body);
+        let slot = &account.header;
+        if slot.is_written || slot.is_old && stored.folds() {
+            let value = slot.value().expect("the vm deletes no header, and writes no entry without one");
+            headers.push(&account.key.0, value);
             let old_entries = account.entries.as_ref().map_or(0, |it| it.restructured.old_keys.len());
             replace(&account.key.0, slot, 1 + old_entries);
         }
         let Some(loaded) = account.entries.take() else { return };
-        let Entries { written, restructured: Restructured { entries: made, old_keys }, .. } = *loaded;
+        let Entries { slots, written, restructured, .. } = *loaded;
         let start = entries.len();
-        let kept = made.iter().filter(|(key, _)| !written.contains_key(&key[ENTRY_PREFIX_BYTES..]));
-        entries.extend(old_keys.into_iter().map(|key| (key, None)));
+        let kept =
+            restructured.entries.iter().filter(|(key, _)| !written.contains_key(&key[ENTRY_PREFIX_BYTES..]));
+        entries.extend(restructured.old_keys.into_iter().map(|key| (key, None)));
         entries.extend(kept.map(|(key, value)| (key.to_vec(), Some(value.to_vec()))));
-        for (sub_key, slot) in &written {
-            let (key, slot) =
-                (item::entry_key(&account.key, account.generation, sub_key), &slots[*slot as usize]);
-            let value = slot.body.as_ref().map(|body| item::entry_value(layout, body));
+        for (sub_key, place) in &written {
+            let (key, slot) = (account.entry_key(sub_key), &slots[*place as usize].1);
             replace(&key, slot, 1);
-            entries.push((key, value));
+            entries.push((key, slot.value().map(<[u8]>::to_vec)));
         }
         entries[start..].sort();
     }

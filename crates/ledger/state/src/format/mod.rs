@@ -4,7 +4,7 @@
 //! range's page size. Otherwise it splits in two at the first bit in which its keys differ. No rule
 //! looks at how the set came to be, so equal contents have equal roots.
 
-mod hashes;
+pub(crate) mod hashes;
 mod levels;
 pub mod page;
 mod parents;

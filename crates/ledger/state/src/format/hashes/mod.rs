@@ -48,6 +48,28 @@ pub fn tagged(tag: u8, bodies: &[&[u8]]) -> Vec<Hash> {
     hashes
 }
 
+/// The hash of each of `count` short messages, which `write` appends. Those with as many blocks share the lanes.
+#[inline]
+pub fn hash_each(count: usize, mut write: impl FnMut(usize, &mut Vec<u8>)) -> Vec<Hash> {
+    let (mut bytes, mut messages) = (Vec::with_capacity(128 + 64 * count), Vec::with_capacity(count));
+    for index in 0..count {
+        let start = bytes.len();
+        write(index, &mut bytes);
+        let length = bytes.len() - start;
+        bytes.extend_from_slice(&[0; 72]);
+        let blocks = pad(&mut bytes[start..], length);
+        bytes.truncate(start + 64 * blocks);
+        messages.push((blocks, start / 64, index));
+    }
+    messages.sort_unstable_by_key(|(blocks, ..)| *blocks);
+    let (all, mut hashes) = (bytes.as_chunks().0, vec![Hash::default(); count]);
+    for alike in messages.chunk_by(|a, b| a.0 == b.0).flat_map(|alike| alike.chunks(AT_ONCE)) {
+        let hashed = padded(alike.len(), |at| &all[alike[at].1..][..alike[at].0]);
+        alike.iter().zip(hashed).for_each(|((.., index), hash)| hashes[*index] = hash);
+    }
+    hashes
+}
+
 /// Pads the first `length` of `bytes`, which has 72 more, and gives the length in blocks.
 #[inline(always)]
 pub fn pad(bytes: &mut [u8], length: usize) -> usize {
@@ -207,6 +229,13 @@ mod tests {
             let blocks = messages.iter_mut().map(|message| pad(message, length)).last().unwrap_or(0);
             assert_eq!(padded(count, |at| &messages[at].as_chunks().0[..blocks])[..count], alone);
         }
+    }
+
+    #[test]
+    fn short_messages_of_mixed_lengths_hash_as_each_does_alone() {
+        let messages = Vec::from_iter((0..600).map(|at| vec![at as u8; at * 7 % 200]));
+        let hashes = hash_each(messages.len(), |at, out| out.extend_from_slice(&messages[at]));
+        assert_eq!(hashes, Vec::from_iter(messages.iter().map(|message| Hash::of(message))));
     }
 
     #[test]

@@ -1,0 +1,159 @@
+//! What depends on all of a block's earlier calls: its weight, its postings, and the guards on registers.
+//!
+//! Calls enter it one at a time and in order, after they have run.
+
+use super::{
+    Call, Ran, Traced,
+    journal::Journal,
+    logic::{Done, Notes, failed},
+};
+use crate::{
+    Fault,
+    governance::write_list::WriteList,
+    ledger::{Body, Reach},
+    registers::Books,
+    weight::{self, Usage},
+};
+use std::collections::{BTreeMap, BTreeSet};
+use stepwise_state::{Range, Tree};
+use stepwise_types::{Outcome, Rules};
+use stepwise_vm::{Failure, Signer};
+
+/// The block's calls so far.
+pub(crate) struct Tally {
+    pub rules: &'static Rules,
+    /// Their weight.
+    pub weight: u64,
+    /// The most that they may weigh.
+    pub room: u64,
+    /// What they have done.
+    pub usage: Usage,
+    /// Their honest weight, which is the same under every protocol.
+    pub honest_weight: u64,
+    /// That of the latest call.
+    pub latest_weight: u64,
+    /// The most honest weight that a leader takes.
+    pub honest_room: u64,
+    /// About how many bytes they add to the roots and the commit.
+    pub written_bytes: u64,
+    /// The large accounts for which calls were left out.
+    pub awaited: BTreeSet<String>,
+    /// The calls that have succeeded, for a tool that asks.
+    pub trace: Option<Vec<Traced>>,
+    pub journal: Journal,
+    /// Present in a block whose writes are listed for a correction.
+    pub write_list: Option<WriteList>,
+    /// The headers whose owners may have changed, by account, as they were before, and whether only a correction did that.
+    pub rewritten: BTreeMap<u32, (Body, bool)>,
+    /// Whether the current call is a correction's.
+    pub(super) is_correcting: bool,
+}
+
+/// Why a call cannot enter as it ran.
+pub(super) enum Objection {
+    /// A guard does not hold. It has the weight of judging that.
+    Unmet(Failure, u64),
+    TooHeavy(u64),
+}
+
+impl Tally {
+    pub fn new(rules: &'static Rules, room: u64) -> Self {
+        Self {
+            rules,
+            weight: 0,
+            room,
+            usage: Usage::default(),
+            honest_weight: 0,
+            latest_weight: 0,
+            honest_room: u64::MAX,
+            written_bytes: 0,
+            awaited: BTreeSet::new(),
+            trace: None,
+            journal: Journal::new(rules),
+            write_list: None,
+            rewritten: BTreeMap::new(),
+            is_correcting: false,
+        }
+    }
+
+    /// About the weight that is left.
+    pub fn left(&self) -> u64 {
+        (self.room - self.weight).min(self.honest_room - self.honest_weight)
+    }
+
+    /// Enters the block's next call, and takes its outcome. After an objection both are as they were.
+    #[inline]
+    pub(super) fn enter(
+        &mut self,
+        call: &Call<'_>,
+        done: &mut Done,
+        (books, tree): (&mut Books, &Tree),
+    ) -> Result<Result<Ran, Objection>, Fault> {
+        let Done { ran, postings, effects, notes, trail } = done;
+        let Ok(outcome) = ran else {
+            self.awaited.extend(notes.take().into_iter().flat_map(|notes| notes.awaited));
+            return Ok(Ok(std::mem::replace(ran, Ok(Outcome::Succeeded))));
+        };
+        let has_succeeded = matches!(outcome, Outcome::Succeeded);
+        let (judged, unmet) = if has_succeeded { books.judge(tree, effects)? } else { (0, None) };
+        if let Some(failure) = unmet {
+            return Ok(Err(Objection::Unmet(failure, judged)));
+        }
+        let listed = self.write_list.as_ref().zip(notes.as_ref()).map_or(Vec::new(), |(list, notes)| {
+            let names = notes.writes.keys().map(|(id, sub_key)| WriteList::name(id, sub_key.as_deref()));
+            names.filter(|name| !list.has_added(name)).collect()
+        });
+        let usage = Usage {
+            calls: 1,
+            call_bytes: call.text.len() as u64,
+            outcomes: call.is_long_lived.into(),
+            listed: listed.len() as u64,
+            registers: trail.usage.registers + judged,
+            ..trail.usage
+        };
+        let (weight, honest_weight) = (usage.first_weight(self.rules), usage.at(&weight::PRICES));
+        if honest_weight > self.honest_room - self.honest_weight {
+            return Ok(Err(Objection::TooHeavy(honest_weight)));
+        }
+        if weight > self.room - self.weight || !self.journal.fits(call.signer, call.text, postings) {
+            return Ok(Err(Objection::TooHeavy(weight)));
+        }
+
+        self.weight += weight;
+        self.honest_weight += honest_weight;
+        self.latest_weight = honest_weight;
+        self.usage += usage;
+        self.written_bytes += trail.written_bytes;
+        self.journal.push(call.signer, call.text, outcome, postings);
+        if has_succeeded {
+            self.written_bytes += books.keep(effects);
+            if notes.is_some() || self.trace.is_some() {
+                self.note(call, *notes.take().unwrap_or_default());
+            }
+        }
+        if let Some(list) = &mut self.write_list {
+            self.written_bytes += usage.listed * Range::System.page_bytes();
+            list.add(listed);
+        }
+        Ok(Ok(std::mem::replace(ran, Ok(Outcome::Succeeded))))
+    }
+
+    fn note(&mut self, call: &Call<'_>, Notes { moved, writes, .. }: Notes) {
+        for (account, old) in moved {
+            self.rewritten.entry(account).or_insert((old, true)).1 &= self.is_correcting;
+        }
+        if let Some(trace) = &mut self.trace {
+            let operators_call = (call.signer == Signer::Operators).then(|| call.text.to_owned());
+            trace.push(Traced { operators_call, authorized: None, writes });
+        }
+    }
+}
+
+impl Done {
+    /// Makes it fail for a guard that does not hold. No later call's writes may be in its accounts.
+    pub fn fail(&mut self, rules: &Rules, (failure, judged): (&Failure, u64), reach: &mut impl Reach) {
+        self.trail.undo_writes(reach);
+        self.trail.usage.registers += judged;
+        (self.ran, self.notes) = (Ok(failed(rules, failure)), None);
+    }
+}
