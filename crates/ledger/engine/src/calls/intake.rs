@@ -18,7 +18,7 @@ const BATCH_BYTES_PER_CALL: usize = 512;
 const UNTIMED_CALLS: u64 = 500;
 
 /// The fewest calls whose items a leader loads together. In a fold each may cost a read of the disk, so it loads no more.
-const LEADERS_LOAD: usize = 256;
+const LEADERS_LOAD: usize = 192;
 
 /// Otherwise it loads one more for so many that it has passed, and so never reads much that it has no time to use.
 const PASSED_PER_LOADED: usize = 4;

@@ -45,6 +45,9 @@ pub(crate) const BATCH: usize = 4096;
 /// converted before any call is weighed, so nothing else limits that work and its memory.
 const LOAD_WEIGHT: [u64; 2] = [1 << 22, 1 << 27];
 
+/// In a fold they also weigh no more than this many steps.
+const LOAD_STEPS: u64 = 3;
+
 /// A pass that ends within this many calls has cost more than it gained.
 const SHORT_PASS: usize = 64;
 
@@ -150,7 +153,9 @@ impl<'a> Calls<'a> {
     pub fn run(&mut self, mut calls: &mut [Call<'_>], gate: &mut dyn Gate) -> Result<bool, Fault> {
         while !calls.is_empty() {
             let wanted @ 1.. = gate.worth_loading(&self.tally).min(calls.len()) else { return Ok(false) };
-            let most = self.tally.left().clamp(LOAD_WEIGHT[0], LOAD_WEIGHT[1]);
+            let stored = self.ledger.stored();
+            let steps = if stored.folds() { LOAD_STEPS * stored.step_weight } else { u64::MAX };
+            let most = self.tally.left().min(steps).clamp(LOAD_WEIGHT[0], LOAD_WEIGHT[1]);
             let count = prepare::load(&mut self.ledger, &mut calls[..wanted], most)?;
             if !self.run_loaded(&calls[..count], gate)? {
                 return Ok(false);

@@ -10,7 +10,8 @@ use std::{
 use stepwise_engine::{Draft, Proposal, State};
 use stepwise_fixtures::ledger::*;
 use stepwise_state::{MemDisk, Store};
-use stepwise_types::{Genesis, Hash, Nonce, Params, Transaction, governance::Action};
+use stepwise_types::{Genesis, Hash, Nonce, Params, Protocol, Transaction, encode, governance::Action};
+use stepwise_vm::Bucket;
 
 /// A runtime whose calls are programs: a byte of length, the hints as `prepare` gives them, and then steps of
 /// five bytes. A step is a letter, and an id and a sub-key of up to one byte, each after its length. All that
@@ -22,6 +23,9 @@ const PROGRAMS: &str = r#"(module
     (import "stepwise" "delete" (func $delete (param i32 i32 i32 i32)))
     (@custom "stepwise" "\01\00\01\00\00\00programs\00\00\00\00\00\00\00\00\00\00\00\00\00\00\00\00\00\00\00\00\00\00\00\00")
     (memory 4 4)
+    ;; A call declares that it changes the total of asset "A", unless it has a step `u`.
+    (data (i32.const 48) "\01A")
+    (global $declared (mut i64) (i64.const 0x200000030))
     (func (export "prepare") (export "query") (export "import") (export "export")
         (param $call i32) (param i32) (result i64)
         (i64.or (i64.extend_i32_u (i32.add (local.get $call) (i32.const 1)))
@@ -39,7 +43,7 @@ const PROGRAMS: &str = r#"(module
         (local $step i32) (local $id i32) (local $ids i32) (local $key i32) (local $keys i32) (local $turns i32)
         (local.set $at (i32.add (i32.add (local.get $at) (i32.const 34)) (i32.load8_u offset=33 (local.get $at))))
         (loop $steps
-            (if (i32.eq (local.get $at) (i32.const 262144)) (then (return (i64.const 0))))
+            (if (i32.eq (local.get $at) (i32.const 262144)) (then (return (global.get $declared))))
             (local.set $step (i32.load8_u (local.get $at)))
             (local.set $ids (i32.load8_u offset=1 (local.get $at)))
             (local.set $id (i32.add (local.get $at) (i32.const 2)))
@@ -61,6 +65,7 @@ const PROGRAMS: &str = r#"(module
             ;; r: refuse half of the time
             (if (i32.and (i32.eq (local.get $step) (i32.const 114)) (i32.load (i32.const 0))) (then
                 (return (i64.const 0x8000000000000000))))
+            (if (i32.eq (local.get $step) (i32.const 117)) (then (global.set $declared (i64.const 0))))
             ;; b: burn nearly half of the gas
             (if (i32.eq (local.get $step) (i32.const 98)) (then
                 (loop (br_if 0 (i32.rem_u (local.tee $turns (i32.add (local.get $turns) (i32.const 1))) (i32.const 200000))))))
@@ -84,8 +89,9 @@ fn place() -> impl Strategy<Value = Place> {
 
 /// A call that leaves out each of its places with probability `wrong`, and as often strays or names another.
 fn program(wrong: f64) -> impl Strategy<Value = String> {
-    let letter =
-        prop_oneof![20 => Just('g'), 20 => Just('p'), 2 => Just('d'), 3 => Just('r'), 2 => Just('b')];
+    let letter = prop_oneof![
+        20 => Just('g'), 20 => Just('p'), 2 => Just('d'), 3 => Just('r'), 2 => Just('b'), 1 => Just('u')
+    ];
     let stray = (prop::bool::weighted(wrong), prop_oneof![Just('s'), Just('n')]);
     let step = (letter, stray, place(), prop::bool::weighted(wrong));
     (prop::collection::vec(step, 0..6), prop::option::weighted(wrong.clamp(0.01, 0.9), place())).prop_map(
@@ -99,6 +105,22 @@ fn program(wrong: f64) -> impl Strategy<Value = String> {
             format!("{}{hints}{}", hints.len() as u8 as char, String::from_iter(steps))
         },
     )
+}
+
+/// An empty ledger under those programs. From protocol 6 on, their calls are held unless the module `has_buckets`.
+fn founded(protocol: u32, block_weight: u64, has_buckets: bool) -> State {
+    let buckets = Bucket::encode(&[Bucket::money("b")]).map(|byte| format!("\\{byte:02x}")).concat();
+    let start = if has_buckets {
+        format!(r#"(module (@custom "stepwise-buckets" "{buckets}")"#)
+    } else {
+        "(module".into()
+    };
+    let code = wat::parse_str(PROGRAMS.replace("(module", &start)).unwrap();
+    let (model, tree) =
+        (Chain::on_protocol(protocol, &[]).state, Store::create(Arc::new(MemDisk::new())).unwrap());
+    let params = Params { block_weight, ..*model.params() };
+    let genesis = Genesis { code_hash: Hash::of(&code), params, ..model.genesis_document().clone() };
+    State::genesis(RUNTIMES.clone(), tree.latest().0, &genesis, &code).unwrap()
 }
 
 fn unsigned(state: &State, nonce: usize, call: &str) -> Transaction {
@@ -134,25 +156,64 @@ fn marrow_call() -> impl Strategy<Value = Value> {
     ]
 }
 
+/// Turns a random number into one of a few things, some more often than others.
+fn pick(random: &mut impl Iterator<Item = u8>, choices: &str) -> char {
+    choices.as_bytes()[usize::from(random.next().unwrap()) % choices.len()].into()
+}
+
+/// The digests are those of the executor of 0.8.0. They cover each block's roots, weight, receipts and postings.
+#[test]
+fn random_blocks_give_what_they_gave_in_0_8_0() {
+    let mut random = (0u32..).flat_map(|number| Hash::of(&number.to_le_bytes()).0);
+    let mut call = |strays: u8| {
+        let (mut hints, mut steps) = (String::new(), String::new());
+        for _ in 0..random.next().unwrap() % 6 {
+            let is_stray = random.next().unwrap() < strays;
+            let letter = pick(&mut random, if is_stray { "gpsn" } else { "ggggggggppppppppddnru" });
+            let [id, key] = ["000000123456789abcdefghijklmnopq", "-----abc"].map(|all| {
+                let is_setting = random.next() == Some(0);
+                Some(pick(&mut random, all))
+                    .filter(|it| *it != '-' && !is_setting)
+                    .map_or("\0".into(), |it| format!("\u{1}{it}"))
+            });
+            hints.extend([&id[..], &key].into_iter().filter(|_| !is_stray));
+            steps += &format!("{letter}{id:\0<2}{key:\0<2}");
+        }
+        format!("{}{hints}{steps}", hints.len() as u8 as char)
+    };
+    let digests = [1, 2, 3, 4, 5].map(|protocol| {
+        let (mut state, mut all) = (founded(protocol, 30_000_000, protocol % 2 == 1), Vec::new());
+        for (strays, count) in [(0, 300), (1, 2000), (40, 300), (0, 2000)] {
+            let calls = Vec::from_iter((0..count).map(|_| call(strays)));
+            state = same_on_any_threads(&state.draft().unwrap(), &calls).applied.state;
+            let header = state.header();
+            all.extend(encode(&(header.ledger_root, header.weight, header.receipts_hash)));
+        }
+        format!("{:.16}", Hash::of(&all).to_string())
+    });
+    assert_eq!(
+        digests,
+        ["d34961b92bd80bd1", "3b56fe5d862bdf9d", "c48eee4caa2b7b6c", "e6309ca28252221c", "7aeea88235f09be6"]
+    );
+}
+
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(24))]
+    #![proptest_config(ProptestConfig::with_cases(32))]
 
     #[test]
     fn any_runtime_gives_the_serial_result_whatever_its_hints(
         blocks in prop_oneof![Just(0.0), Just(0.003), Just(0.3), Just(1.0)]
             .prop_flat_map(|wrong| prop::collection::vec(prop::collection::vec(program(wrong), 70..600), 2)),
         block_weight in prop_oneof![Just(10_000_000), Just(u64::from(u32::MAX))],
+        protocol in 5..=Protocol::newest().version,
+        has_buckets: bool,
     ) {
-        // These programs keep no totals, so later protocols hold their calls.
-        let (code, founded) = (wat::parse_str(PROGRAMS).unwrap(), Chain::on_protocol(5, &[]).state);
-        let tree = Store::create(Arc::new(MemDisk::new())).unwrap().latest().0;
-        let params = Params { block_weight, ..*founded.params() };
-        let genesis = Genesis { code_hash: Hash::of(&code), params, ..founded.genesis_document().clone() };
-        let mut state = State::genesis(RUNTIMES.clone(), tree, &genesis, &code).unwrap();
+        let mut state = founded(protocol, block_weight, has_buckets || protocol > 5);
+        let first_root = state.header().ledger_root;
         for calls in blocks {
             state = same_on_any_threads(&state.draft().unwrap(), &calls).applied.state;
         }
-        prop_assert_ne!(state.header().ledger_root, genesis.ledger_root);
+        prop_assert_ne!(state.header().ledger_root, first_root);
     }
 
     /// One account has an item that does not convert, and one is too large for a fold to convert at once.
