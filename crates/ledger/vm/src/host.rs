@@ -1,13 +1,15 @@
 //! The functions that a module may import. Each checks its arguments and pays before it acts.
 
+use crate::instrument::cards::PURSE;
 use crate::ledger::Interrupt;
 use crate::lent::LentSession;
 use crate::limits::{MAX_BODY_BYTES, MAX_KEY_BYTES};
+use crate::machine::Memories;
 use crate::{Failure, PlaceRef, gas};
 use std::ops::Range;
 use stepwise_abi::{self as abi, ABSENT, HOST_MODULE};
 use stepwise_types::reason::Reason;
-use wasmtime::{Caller, Engine, Global, Linker, Memory, Val};
+use wasmtime::{Caller, Engine, Global, Linker, Val};
 
 /// A host function's name, and how many `i32` values it takes and gives.
 pub(crate) struct Import {
@@ -58,8 +60,8 @@ pub(crate) fn linker(engine: &Engine) -> wasmtime::Result<Linker<Host>> {
 /// What an instance's host functions share.
 #[derive(Default)]
 pub(crate) struct Host {
-    /// The instance's memory and gas counter, set as soon as it exists.
-    pub exports: Option<(Memory, Global)>,
+    /// The instance's memories and gas counter, set as soon as it exists.
+    pub exports: Option<(Memories, Global)>,
     /// The parts of memory that the next reset restores, besides the cards that the module lists.
     pub written: Vec<Range<usize>>,
     pub session: LentSession,
@@ -92,13 +94,18 @@ fn serve<T>(
     mut guest: Caller<Host>,
     act: impl FnOnce(&mut Request, &mut LentSession) -> Result<T, Interrupt>,
 ) -> wasmtime::Result<T> {
-    let (memory, gas) = guest.data().exports.expect("no code runs before the exports are set");
-    let gas_left = Gas(gas.get(&mut guest).unwrap_i64());
-    let (memory, host) = memory.data_and_store_mut(&mut guest);
-    let mut request = Request { memory, written: &mut host.written, gas_left };
-    let result = act(&mut request, &mut host.session);
-    let Gas(gas_left) = request.gas_left;
-    gas.set(&mut guest, Val::I64(gas_left))?;
+    let Host { exports, written, session } = guest.data_mut();
+    let (memories, counter) = exports.as_mut().expect("no code runs before the exports are set");
+    let ([memory, cards, _], counter) = (memories.bytes(), *counter);
+    let purse = cards[PURSE..].as_chunks_mut().0;
+    let had = i64::from_le_bytes(purse[0]);
+    let mut request = Request { memory, written, gas_left: Gas(had) };
+    let (result, Gas(left)) = (act(&mut request, session), request.gas_left);
+    match result {
+        Ok(_) => purse[1] = (had - left).to_le_bytes(),
+        // The module's code does not go on to close the purse.
+        Err(_) => counter.set(&mut guest, Val::I64(left))?,
+    }
     result.map_err(wasmtime::Error::new)
 }
 

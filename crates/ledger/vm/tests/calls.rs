@@ -51,6 +51,21 @@ fn every_trap_has_our_own_words() {
 }
 
 #[test]
+fn a_host_function_is_paid_once_however_it_is_reached() {
+    let parameters = "(param i32 i32 i32 i32 i32) (result i32)";
+    let own = "(call $get (local.get 0) (local.get 1) (local.get 2) (local.get 3) (local.get 4))";
+    let table = format!("{NAMES} (table funcref (elem $get $own)) (func $own {parameters} {own})");
+    for slot in [0, 1] {
+        let [short, long] = [0, 1000].map(|length| {
+            let arguments = [0, 1, 0, 0, 64, slot].map(|value| format!("(i32.const {value})")).concat();
+            let mut ledger = Items([(Place::header("a"), vec![7; length])].into());
+            run(&table, &format!("(drop (call_indirect {parameters} {arguments}))"), &mut ledger).gas
+        });
+        assert_eq!(long - short, 1000 * gas::READ_BYTE, "slot {slot}");
+    }
+}
+
+#[test]
 fn endless_code_uses_exactly_its_limit() {
     let put = call("put", &[0, 1, 0, 0, 0, MAX_BODY_BYTES]);
     for body in [

@@ -45,6 +45,8 @@ pub(super) struct Done {
     pub ran: Ran,
     pub postings: CallPostings,
     pub effects: Effects,
+    /// Whether its writes were taken back, since one of its guards is expected to fail.
+    pub is_withheld: bool,
     pub notes: Option<Box<Notes>>,
     pub trail: Trail,
 }
@@ -103,7 +105,14 @@ impl Executor<'_> {
                 })
             }
         };
-        Ok(Some(Done { ran, postings, effects, notes, trail: std::mem::take(&mut view.trail) }))
+        Ok(Some(Done {
+            ran,
+            postings,
+            effects,
+            is_withheld: false,
+            notes,
+            trail: std::mem::take(&mut view.trail),
+        }))
     }
 
     #[inline]
@@ -148,6 +157,18 @@ impl Executor<'_> {
             }
         }
         Ok(Ok(()))
+    }
+}
+
+impl Done {
+    pub fn has_succeeded(&self) -> bool {
+        matches!(self.ran, Ok(Outcome::Succeeded))
+    }
+
+    /// Takes its writes back for a guard. No later call's may be in its accounts.
+    pub fn withhold(&mut self, reach: &mut impl Reach) {
+        self.trail.undo_writes(reach);
+        self.is_withheld = true;
     }
 }
 

@@ -220,7 +220,7 @@ impl<'a> Calls<'a> {
 
     /// Runs a call with the whole ledger in its reach.
     fn run_now(&mut self, call: &Call<'_>) -> Result<Ran, Fault> {
-        let Self { logic, ledger, tally, watch, executor, .. } = self;
+        let Self { logic, ledger, tally, watch, executor, passes, .. } = self;
         let executor = match executor {
             Some(executor) => executor,
             None => executor.insert(logic.executor()?),
@@ -229,10 +229,11 @@ impl<'a> Calls<'a> {
         let tree = ledger.stored().tree;
         loop {
             match tally.enter(call, &mut done, (&mut ledger.reach.books, tree))? {
-                Ok(ran) => return Ok(ran),
-                Err(Objection::Unmet(failure, judged)) => {
-                    done.fail(logic.rules, (&failure, judged), &mut ledger.reach)
+                Ok(ran) => {
+                    passes.note_guards(&done);
+                    return Ok(ran);
                 }
+                Err(Objection::Guard) => done.withhold(&mut ledger.reach),
                 Err(Objection::TooHeavy(weight)) => {
                     done.trail.undo(&mut ledger.reach);
                     return Ok(Err(Deferred::TooHeavy(weight)));

@@ -21,6 +21,7 @@ use crate::{
 use parking_lot::Mutex;
 use rayon::Scope;
 use smallvec::SmallVec;
+use std::collections::BTreeSet;
 use std::sync::{
     OnceLock,
     atomic::{
@@ -79,6 +80,7 @@ struct Pass<'p> {
     logic: &'p Logic<'p>,
     wanted: Wanted<'p>,
     sharing: &'p Sharing<'p>,
+    unmet: &'p BTreeSet<Vec<u8>>,
     links: Vec<Links>,
     /// A bit for each call that has all its turns, and that no thread has taken.
     ready: Vec<AtomicU16>,
@@ -113,9 +115,19 @@ pub(super) struct Passes {
     latest: Latest,
     /// All are empty between passes.
     done: Vec<Mutex<Option<Done>>>,
+    /// The cells of the calls that have run alone and failed for a guard. A member at its limit mostly stays there, so
+    /// a pass withholds the writes of a call that guards one, and need not end at it.
+    unmet: BTreeSet<Vec<u8>>,
 }
 
 impl Passes {
+    /// Learns from a call that has run alone.
+    pub fn note_guards(&mut self, done: &Done) {
+        for cell in done.effects.guarded() {
+            _ = if done.is_withheld { self.unmet.insert(cell.to_vec()) } else { self.unmet.remove(cell) };
+        }
+    }
+
     /// Runs loaded `calls`, as far as one pass gets.
     pub fn run(
         &mut self,
@@ -133,6 +145,7 @@ impl Passes {
                 logic,
                 wanted,
                 sharing,
+                unmet: &self.unmet,
                 links,
                 ready,
                 done: &self.done,
@@ -280,7 +293,12 @@ impl Pass<'_> {
         }
         let call = &self.calls[index];
         view.reach.begin(&call.accounts);
-        let done = executor.run(call, view, self.wanted)?;
+        let mut done = executor.run(call, view, self.wanted)?;
+        if let Some(done) = done.as_mut().filter(|done| !self.unmet.is_empty() && done.has_succeeded())
+            && done.effects.guarded().any(|cell| self.unmet.contains(cell))
+        {
+            done.withhold(&mut view.reach);
+        }
         view.reach.end();
         let gas = done.as_ref().map(|done| done.trail.usage.gas);
         match done {

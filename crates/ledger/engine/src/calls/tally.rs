@@ -10,14 +10,14 @@ use super::{
 use crate::{
     Fault,
     governance::write_list::WriteList,
-    ledger::{Body, Reach},
+    ledger::Body,
     registers::Books,
     weight::{self, Usage},
 };
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_state::{Range, Tree};
 use stepwise_types::{Outcome, Rules};
-use stepwise_vm::{Failure, Signer};
+use stepwise_vm::Signer;
 
 /// The block's calls so far.
 pub(crate) struct Tally {
@@ -51,8 +51,8 @@ pub(crate) struct Tally {
 
 /// Why a call cannot enter as it ran.
 pub(super) enum Objection {
-    /// A guard does not hold. It has the weight of judging that.
-    Unmet(Failure, u64),
+    /// Its writes are in place though a guard fails, or are withheld though none does.
+    Guard,
     TooHeavy(u64),
 }
 
@@ -81,7 +81,7 @@ impl Tally {
         (self.room - self.weight).min(self.honest_room - self.honest_weight)
     }
 
-    /// Enters the block's next call, and takes its outcome. After an objection both are as they were.
+    /// Enters the block's next call, and takes its outcome. After an objection the tally is as it was.
     #[inline]
     pub(super) fn enter(
         &mut self,
@@ -89,15 +89,17 @@ impl Tally {
         done: &mut Done,
         (books, tree): (&mut Books, &Tree),
     ) -> Result<Result<Ran, Objection>, Fault> {
-        let Done { ran, postings, effects, notes, trail } = done;
+        let Done { ran, postings, effects, is_withheld, notes, trail } = done;
         let Ok(outcome) = ran else {
             self.awaited.extend(notes.take().into_iter().flat_map(|notes| notes.awaited));
             return Ok(Ok(std::mem::replace(ran, Ok(Outcome::Succeeded))));
         };
-        let has_succeeded = matches!(outcome, Outcome::Succeeded);
-        let (judged, unmet) = if has_succeeded { books.judge(tree, effects)? } else { (0, None) };
-        if let Some(failure) = unmet {
-            return Ok(Err(Objection::Unmet(failure, judged)));
+        let (judged, unmet) =
+            if *outcome == Outcome::Succeeded { books.judge(tree, effects)? } else { (0, None) };
+        if unmet.is_some() != *is_withheld {
+            return Ok(Err(Objection::Guard));
+        } else if let Some(failure) = unmet {
+            (*outcome, *notes) = (failed(self.rules, &failure), None);
         }
         let listed = self.write_list.as_ref().zip(notes.as_ref()).map_or(Vec::new(), |(list, notes)| {
             let names = notes.writes.keys().map(|(id, sub_key)| WriteList::name(id, sub_key.as_deref()));
@@ -125,7 +127,7 @@ impl Tally {
         self.usage += usage;
         self.written_bytes += trail.written_bytes;
         self.journal.push(call.signer, call.text, outcome, postings);
-        if has_succeeded {
+        if *outcome == Outcome::Succeeded {
             self.written_bytes += books.keep(effects);
             if notes.is_some() || self.trace.is_some() {
                 self.note(call, *notes.take().unwrap_or_default());
@@ -146,14 +148,5 @@ impl Tally {
             let operators_call = (call.signer == Signer::Operators).then(|| call.text.to_owned());
             trace.push(Traced { operators_call, authorized: None, writes });
         }
-    }
-}
-
-impl Done {
-    /// Makes it fail for a guard that does not hold. No later call's writes may be in its accounts.
-    pub fn fail(&mut self, rules: &Rules, (failure, judged): (&Failure, u64), reach: &mut impl Reach) {
-        self.trail.undo_writes(reach);
-        self.trail.usage.registers += judged;
-        (self.ran, self.notes) = (Ok(failed(rules, failure)), None);
     }
 }

@@ -59,6 +59,12 @@ impl Effects {
         })
     }
 
+    /// The cells that it guards.
+    pub fn guarded(&self) -> impl Iterator<Item = &[u8]> {
+        let guards = self.iter().filter(|(effect, _)| matches!(effect, Effect::AtLeast | Effect::AtMost));
+        guards.map(|(_, [cell, ..])| cell)
+    }
+
     /// They come before the guards.
     #[inline]
     fn changes(&self) -> impl Iterator<Item = (Effect, [&[u8]; 3])> {

@@ -1,6 +1,6 @@
 //! Calls that run side by side give what they give one by one, for any runtime and any hints.
 
-use proptest::prelude::*;
+use proptest::{prelude::*, strategy::ValueTree, test_runner::TestRunner};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde_json::{Value, json};
 use std::{
@@ -10,7 +10,10 @@ use std::{
 use stepwise_engine::{Draft, Proposal, State};
 use stepwise_fixtures::ledger::*;
 use stepwise_state::{MemDisk, Store};
-use stepwise_types::{Genesis, Hash, Nonce, Params, Protocol, Transaction, encode, governance::Action};
+use stepwise_types::{
+    Genesis, Hash, Nonce, Outcome, Params, Protocol, Transaction, encode,
+    governance::{Action, Mode},
+};
 use stepwise_vm::Bucket;
 
 /// A runtime whose calls are programs: a byte of length, the hints as `prepare` gives them, and then steps of
@@ -195,6 +198,46 @@ fn random_blocks_give_what_they_gave_in_0_8_0() {
         digests,
         ["d34961b92bd80bd1", "3b56fe5d862bdf9d", "c48eee4caa2b7b6c", "e6309ca28252221c", "7aeea88235f09be6"]
     );
+}
+
+/// The only member is at its limit, so a hold fails until another is released.
+#[test]
+fn guards_give_the_serial_result() {
+    let mut chain = Chain::on_v2(&accounts(60, 0));
+    let total: u64 = (0..60).map(|index| chain.balance(&format!("a{index}"))).sum();
+    for runtime in ["marrow-v3", "marrow-v4"] {
+        chain.prepare(runtime);
+        chain.sweep();
+    }
+    chain.prepare("marrow-v4.1");
+    let limit = json!({"set_limit": {"account": "a0", "floor": (total - 1000).to_string()}});
+    assert_eq!(chain.decide(Action::Call(limit.to_string())), None);
+    let (mut state, mut runner) = (chain.state.clone(), TestRunner::deterministic());
+    let mut outcomes = Vec::new();
+    for spacing in [1, 10, 100] {
+        let calls = prop::collection::vec(marrow_call(), 1500).new_tree(&mut runner).unwrap().current();
+        let thinned = |(index, call): (usize, Value)| match index % spacing {
+            0 => call.to_string(),
+            _ => transfer(&format!("a{}", index % 60), &format!("a{}", index % 7), 1).to_string(),
+        };
+        let calls = Vec::from_iter(calls.into_iter().enumerate().map(thinned));
+        let applied = same_on_any_threads(&state.draft().unwrap(), &calls).applied;
+        outcomes.extend(applied.receipts.into_iter().map(|receipt| receipt.outcome));
+        state = applied.state;
+    }
+    let count = |wanted: Outcome| outcomes.iter().filter(|outcome| **outcome == wanted).count();
+    let counts = [count(Outcome::Succeeded), count(Outcome::Failed("over the member's limit".into()))];
+    assert!(counts.iter().all(|count| *count > 20), "{counts:?}");
+}
+
+#[test]
+fn a_provisional_upgrade_gives_the_serial_result() {
+    let mut chain = Chain::with_params(&accounts(60, 20), Params::for_devnet(Duration::from_secs(6), 1));
+    chain.prepare_as("marrow-v2", Mode::forward(true));
+    let calls = prop::collection::vec(marrow_call(), 1500).new_tree(&mut TestRunner::deterministic());
+    let calls = Vec::from_iter(calls.unwrap().current().iter().map(Value::to_string));
+    let applied = same_on_any_threads(&chain.state.draft().unwrap(), &calls).applied;
+    assert!(applied.state.inverse().unwrap().is_some() && applied.receipts.len() == calls.len());
 }
 
 proptest! {

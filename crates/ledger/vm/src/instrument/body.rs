@@ -4,7 +4,7 @@
 //! trap depends only on which run trapped. Whether any is left is checked only where unpaid work could repeat or
 //! be seen: in loops, before calls and copies, and when the entry point returns or traps.
 
-use super::cards::{Marker, Scratch};
+use super::cards::{self, Marker, Scratch};
 use super::{Counters, Lean, integer};
 use crate::gas;
 use wasm_encoder::{BlockType, Function, InstructionSink, ValType};
@@ -119,11 +119,21 @@ pub(super) fn rewrite(
             if calls(operator) {
                 gas.copy_to(shared_gas, &mut function);
             }
+            let may_call_host = match operator {
+                Operator::Call { function_index } => *function_index < counters.imports,
+                other => calls(other),
+            };
+            if may_call_host {
+                cards::open_purse(&mut function.instructions(), counters.gas);
+            }
             match (operator, &mut lean) {
                 (Operator::Call { function_index }, Some(lean)) => {
                     function.instructions().call(lean.copy_of(*function_index));
                 }
                 _ => _ = function.raw(bytes.iter().copied()),
+            }
+            if may_call_host {
+                cards::close_purse(&mut function.instructions(), counters.gas);
             }
             if calls(operator) {
                 shared_gas.copy_to(gas, &mut function);

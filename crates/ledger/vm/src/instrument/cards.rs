@@ -2,7 +2,8 @@
 //!
 //! The card memory is one page. It starts with the list's length in bytes (32 bits) and the list
 //! (16 bits a card), and ends with one flag byte a card. Since the flags end where that memory
-//! ends, marking a wild address traps just as the store itself would.
+//! ends, marking a wild address traps just as the store itself would. Between them lies the *purse*, through which
+//! a host function is paid, since reaching the gas counter itself would take it longer than its work.
 //!
 //! None of this is protocol: it changes neither results nor gas.
 
@@ -29,7 +30,22 @@ const RESTORED_BYTES: usize = CARD_BYTES + OVERHANG_BYTES;
 /// Between the calls of a run, up to this many cards stay listed.
 const KEPT_CARDS: i32 = 6;
 
-const _: () = assert!(LIST_START + 3 * (MAX_MEMORY_PAGES * PAGE_BYTES / CARD_BYTES) <= PAGE_BYTES);
+/// The gas that was left when the host was called (64 bits), and what it has taken of that (64 bits).
+pub(crate) const PURSE: usize = 40 << 10;
+
+const MAX_CARDS: usize = MAX_MEMORY_PAGES * PAGE_BYTES / CARD_BYTES;
+const _: () = assert!(LIST_START + 2 * MAX_CARDS <= PURSE && PURSE + 16 <= PAGE_BYTES - MAX_CARDS);
+
+/// Adds the code before a call that may go to the host. `gas` is the counter's global.
+pub(super) fn open_purse(code: &mut InstructionSink, gas: u32) {
+    code.i32_const(0).global_get(gas).i64_store(in_cards(PURSE));
+}
+
+/// Adds the code after it.
+pub(super) fn close_purse(code: &mut InstructionSink, gas: u32) {
+    code.global_get(gas).i32_const(0).i64_load(in_cards(PURSE + 8)).i64_sub().global_set(gas);
+    code.i32_const(0).i64_const(0).i64_store(in_cards(PURSE + 8));
+}
 
 fn flags_start(memory_bytes: usize) -> usize {
     PAGE_BYTES - memory_bytes / CARD_BYTES

@@ -39,18 +39,19 @@ pub(crate) const GAS: &str = "gas";
 /// The export of the stack that is left. It is negative after an overflow.
 pub(crate) const STACK: &str = "stack";
 
-/// The indices of the added globals.
+/// The indices of the added globals, and the number of host functions that spend from them.
 #[derive(Clone, Copy)]
 struct Counters {
     gas: u32,
     stack: u32,
+    imports: u32,
 }
 
 /// Gives a module whose entry points have the type `(address, length, gas) -> (reply, gas left)`, and the bytes that
 /// each of its own functions counts on the stack.
 pub(crate) fn instrument(outline: &Outline) -> wasmparser::Result<(Vec<u8>, Vec<u64>)> {
     let own_globals = outline.globals.len() as u32;
-    let counters = Counters { gas: own_globals, stack: own_globals + 1 };
+    let counters = Counters { gas: own_globals, stack: own_globals + 1, imports: outline.imports };
     let mut functions = FunctionSection::new();
     let (mut code, mut frames) = (CodeSection::new(), Vec::new());
     for (index, function) in (outline.imports..).zip(&outline.functions) {

@@ -24,16 +24,25 @@ use wasmtime::{Global, InstancePre, Store, Trap, TypedFunc};
 /// Takes the input's address and length and the gas. Gives the reply and the gas left.
 type Wrapper = TypedFunc<(u32, u32, i64), (u64, i64)>;
 
-struct Memories([NonNull<[u8]>; 3]);
+/// The module's memory, the card memory and the tray. Asking wasmtime for them was a twentieth of a sweep.
+pub(crate) struct Memories([NonNull<[u8]>; 3]);
 
-// SAFETY: they belong to the store beside them, which is `Send`, and move with it.
+// SAFETY: they belong to the store that holds this, which is `Send`, and move with it.
 #[allow(unsafe_code)]
 unsafe impl Send for Memories {}
 
+impl Memories {
+    #[inline]
+    #[allow(unsafe_code)]
+    pub fn bytes(&mut self) -> [&mut [u8]; 3] {
+        // SAFETY: the memories are separate and live as long as the store. Their maximum is their size, so they never
+        // move. This is part of the store's data, so nothing else can use them while it is borrowed.
+        self.0.map(|mut memory| unsafe { memory.as_mut() })
+    }
+}
+
 pub(crate) struct Machine {
     store: Store<Host>,
-    /// The module's memory, the card memory and the tray. Asking wasmtime for them was a twentieth of a sweep.
-    memories: Memories,
     gas: Global,
     stack: Global,
     entry_points: [Option<Wrapper>; EntryPoint::ALL.len()],
@@ -50,7 +59,7 @@ struct Parts<'a> {
     memory: &'a mut [u8],
     cards: &'a mut [u8],
     tray: &'a mut [u8],
-    host: &'a mut Host,
+    written: &'a mut Vec<Range<usize>>,
     image: &'a [u8],
 }
 
@@ -67,9 +76,9 @@ impl Machine {
             EntryPoint::ALL.map(|entry| instance.get_typed_func(&mut store, entry.name()).ok());
         let runs = instrument::RUNS.map(|(_, name)| instance.get_typed_func(&mut store, name).ok());
         let image = image.unwrap_or_else(|| memory.data(&store).into());
-        store.data_mut().exports = Some((memory, gas));
         let memories = Memories([memory, cards, tray].map(|memory| memory.data_mut(&mut store).into()));
-        Ok(Self { store, memories, gas, stack, entry_points, runs, has_tray: false, image })
+        store.data_mut().exports = Some((memories, gas));
+        Ok(Self { store, gas, stack, entry_points, runs, has_tray: false, image })
     }
 
     pub fn image(&self) -> Arc<[u8]> {
@@ -105,25 +114,23 @@ impl Machine {
     }
 
     #[inline]
-    #[allow(unsafe_code)]
     fn parts(&mut self) -> Parts<'_> {
-        // SAFETY: the memories are separate and live as long as the store. Their maximum is their
-        // size, so they never move. Nothing else can use them while the store is borrowed with `self`.
-        let [memory, cards, tray] = self.memories.0.map(|mut memory| unsafe { memory.as_mut() });
-        Parts { memory, cards, tray, host: self.store.data_mut(), image: &self.image }
+        let Host { exports, written, .. } = self.store.data_mut();
+        let [memory, cards, tray] = exports.as_mut().expect("they were set with the instance").0.bytes();
+        Parts { memory, cards, tray, written, image: &self.image }
     }
 
     /// Undoes what the last call wrote, and puts the next input at the top of memory.
     #[inline]
     fn reset_and_load(&mut self, head: &[u8], tail: &[u8]) -> usize {
-        let Parts { memory, cards, host, image, .. } = self.parts();
+        let Parts { memory, cards, written, image, .. } = self.parts();
         let mut restore = |range: Range<usize>| memory[range.clone()].copy_from_slice(&image[range]);
         cards::drain(cards, image.len(), &mut restore);
-        host.written.drain(..).for_each(restore);
+        written.drain(..).for_each(restore);
         let address = memory.len() - head.len() - tail.len();
         memory[address..][..head.len()].copy_from_slice(head);
         memory[address + head.len()..].copy_from_slice(tail);
-        host.written.push(address..memory.len());
+        written.push(address..memory.len());
         address
     }
 

@@ -53,7 +53,7 @@ impl Machine {
             longest = longest.max(length);
         }
         let end = places.inputs + INPUT_BYTES - room.len();
-        parts.host.written.push(memory_bytes - longest - LANE_BYTES as usize..memory_bytes);
+        parts.written.push(memory_bytes - longest - LANE_BYTES as usize..memory_bytes);
         let index = instrument::RUNS.iter().position(|(runs, _)| *runs == entry);
         if let Some(run) = index.and_then(|index| self.runs[index].as_ref()).filter(|_| end > places.inputs) {
             // A trap only ends the run. Calling that input alone tells what it was.

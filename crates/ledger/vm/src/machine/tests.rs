@@ -1,7 +1,7 @@
 //! A reused instance must be indistinguishable from a fresh one, and the rewriter must not change
 //! what a module computes.
 
-use super::{EntryPoint, Machine, impure};
+use super::{EntryPoint, Machine, Memories, impure};
 use crate::host::Host;
 use crate::instrument::cards;
 use crate::ledger::Session;
@@ -13,7 +13,7 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use wasm_encoder::{CustomSection, Section};
-use wasmtime::{Global, GlobalType, Mutability, Store, Val, ValType};
+use wasmtime::{Global, GlobalType, Memory, MemoryType, Mutability, Store, Val, ValType};
 
 struct OneBody;
 
@@ -172,7 +172,10 @@ fn run_original(module: &wasmtime::InstancePre<Host>, input: &[u8]) -> (Option<u
     let memory = instance.get_memory(&mut store, "memory").unwrap();
     let gas =
         Global::new(&mut store, GlobalType::new(ValType::I64, Mutability::Var), Val::I64(i64::MAX)).unwrap();
-    store.data_mut().exports = Some((memory, gas));
+    let [purse, tray] = [(); 2].map(|()| Memory::new(&mut store, MemoryType::new(1, Some(1))).unwrap());
+    purse.write(&mut store, cards::PURSE, &i64::MAX.to_le_bytes()).unwrap();
+    let memories = Memories([memory, purse, tray].map(|memory| memory.data_mut(&mut store).into()));
+    store.data_mut().exports = Some((memories, gas));
     let address = memory.data_size(&store) - input.len();
     memory.write(&mut store, address, input).unwrap();
     let main = instance.get_typed_func::<(u32, u32), u64>(&mut store, "holdings").unwrap();
