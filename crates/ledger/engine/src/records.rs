@@ -70,6 +70,19 @@ impl Filed {
         record(tree, &self.key(through, name))
     }
 
+    /// The first bytes of the names that are kept through a height, as sorted numbers, unless they are over the `most`.
+    pub fn listed(self, tree: &Tree, through: Height, most: u64) -> Result<Option<Vec<u64>>, Fault> {
+        let (prefix, mut names) = ([self.prefix(), &through.to_be_bytes()].concat(), Vec::new());
+        if tree.totals_under(Range::System, &prefix)?.items > most {
+            return Ok(None);
+        }
+        tree.scan_under(Range::System, &prefix, |key, _| {
+            names.extend(key[prefix.len()..].first_chunk().copied().map(u64::from_be_bytes));
+            true
+        })?;
+        Ok(Some(names))
+    }
+
     /// The first height, `from` this one on, through which some outcome is kept.
     pub fn next_height(self, tree: &Tree, from: Height) -> Result<Option<Height>, Fault> {
         let first = under(tree, self.prefix(), &from.to_be_bytes()).next().transpose()?;

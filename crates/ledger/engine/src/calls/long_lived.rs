@@ -8,6 +8,7 @@
 
 use crate::{
     Fault, Rejection, State,
+    ledger::leading,
     records::{Changes, Filed},
 };
 use std::sync::{Arc, OnceLock};
@@ -20,6 +21,9 @@ use stepwise_types::{
 
 /// A block forgets at most so many more outcomes than it adds.
 const FORGOTTEN_PER_BLOCK: usize = 4096;
+
+/// Up to so many outcomes with one expiry are listed in memory. With more, each transaction is looked up.
+const LISTED_PER_EXPIRY: u64 = 4096;
 
 /// A search for a copy that is filed by id tries at most so many starts.
 pub const SEARCHED_STARTS: usize = 256;
@@ -42,6 +46,8 @@ fn kept_for_all_copies(expires: Height) -> Height {
 pub(crate) struct LongLives {
     /// Whether a short-lived transaction of the next block can be a copy of one. Usually it spares each a lookup.
     may_have_short_copy: bool,
+    /// If so, a [list](Filed::listed) for each expiry that it can have, once a transaction has needed that.
+    expiring: Arc<[OnceLock<Option<Vec<u64>>>]>,
     /// Those of the state's own block.
     latest: Arc<[Receipt]>,
     /// What [`Copies`] needs, once one was asked for.
@@ -52,7 +58,8 @@ impl LongLives {
     pub fn after(tree: &Tree, height: Height, latest: Vec<Receipt>) -> Result<Self, Fault> {
         let [first, last] = [1, 1 + EXPIRY_WINDOW].map(|ahead| kept_for_all_copies(height + ahead));
         let may_have_short_copy = Filed::ByIdentity.next_height(tree, first)?.is_some_and(|it| it <= last);
-        Ok(Self { may_have_short_copy, latest: latest.into(), kept_by_id: Arc::default() })
+        let expiring = (0..=EXPIRY_WINDOW).filter(|_| may_have_short_copy).map(|_| OnceLock::new()).collect();
+        Ok(Self { may_have_short_copy, expiring, latest: latest.into(), kept_by_id: Arc::default() })
     }
 }
 
@@ -148,9 +155,30 @@ impl State {
             || transaction.expires <= self.height()
     }
 
+    /// False if a list shows that no copy of this transaction is filed. The id of a short-lived one is its identity.
+    fn may_be_filed(
+        &self,
+        id: &Hash,
+        Transaction { starts, expires, .. }: &Transaction,
+    ) -> Result<bool, Fault> {
+        let ahead = expires.checked_sub(self.height() + 1).filter(|_| starts.is_none());
+        let Some(list) = ahead.and_then(|ahead| self.long_lives.expiring.get(ahead as usize)) else {
+            return Ok(true);
+        };
+        if list.get().is_none() {
+            _ = list.set(Filed::ByIdentity.listed(
+                &self.tree,
+                kept_for_all_copies(*expires),
+                LISTED_PER_EXPIRY,
+            )?);
+        }
+        Ok(list.wait().as_ref().is_none_or(|names| names.binary_search(&leading(id)).is_ok()))
+    }
+
     /// Whether the transaction with this `id` has run, or a copy that bars it. Only reliable until it expires.
     pub(crate) fn try_has_run(&self, id: &Hash, transaction: &Transaction) -> Result<bool, Fault> {
-        Ok(self.has_run_lately(id, transaction) || self.filed(transaction)?.is_some())
+        Ok(self.has_run_lately(id, transaction)
+            || self.may_be_filed(id, transaction)? && self.filed(transaction)?.is_some())
     }
 
     /// The part of that which is in memory. [`Copies::ran`] finds the rest.
