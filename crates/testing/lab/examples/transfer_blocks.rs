@@ -192,6 +192,12 @@ impl Shape {
 fn run(store: &Store, mut state: State, blocks: &[Block]) -> Result<()> {
     let now =
         || (Instant::now(), Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default());
+    // As a node does when it starts.
+    store.limit_header_memory(u64::MAX);
+    let mut from = Some(Vec::new());
+    while let Some(key) = from {
+        from = state.tree().load_headers(&key)?;
+    }
     let (mut sums, mut calls) = ([[Duration::ZERO; 2]; STAGES.len()], 0);
     for (index, block) in blocks.iter().enumerate() {
         let mut marks = vec![now()];
