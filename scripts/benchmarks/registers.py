@@ -72,7 +72,7 @@ def main() -> int:
         if "engine" in options.parts:
             # A node keeps its freed memory too. Otherwise page faults would swamp the difference.
             engine = ["env", "MIMALLOC_PURGE_DELAY=-1", built / "examples/upgrade_blocks", ledger]
-            rest = [scratch, "--steps-ms", 800, "--after", 20]
+            rest = [scratch, "--after", 20]
             cases = {
                 "no registers": [*engine, plain, *rest],
                 "an index and a sum": [*engine, v4, *rest],

@@ -1,5 +1,7 @@
 //! The next block, before its content is known.
 
+mod chunk;
+
 use crate::{
     ApplyError, Conversion, Fault, Stager, State, Worked, all_signed,
     calls::due::{DueShare, Schedules},
@@ -7,25 +9,26 @@ use crate::{
     calls::{Deferred, Traced},
     execution::Execution,
     ledger::Stored,
-    migration::stager::{Adopted, Census},
+    migration::chunk::Aim,
+    migration::stager::Census,
     migration::sweep::{Stage, Sweep},
     migration::unit::Units,
     records, weight,
 };
 use std::{iter, sync::Arc};
 use stepwise_state::{Seal, Store};
-use stepwise_types::{Block, Body, Hash, Header, Receipts, Transaction, governance::Message};
+use stepwise_types::{Block, Body, Hash, Header, Position, Receipts, Transaction, governance::Message};
 use stepwise_vm::Runtime;
 
 /// The work on a block that depends on its parent alone: enactment and the sweep.
 ///
-/// It keeps the state after every step, so it serves any proposal on the same parent. Clones are cheap.
+/// It keeps the state after every move of the sweep, so it serves any proposal on the same parent. Clones are cheap.
 #[derive(Clone)]
 pub struct Draft {
     parent: State,
     runtime: Runtime,
     conversion: Option<Conversion>,
-    /// Indexed by the number of steps.
+    /// In the order of their positions, from the one with no step.
     stages: Vec<Stage>,
     stager: Option<Stager>,
     is_tracing: bool,
@@ -42,7 +45,9 @@ pub struct Applied {
     pub receipts: Receipts,
     /// The sweep's part of the header's weight.
     pub sweep_weight: u64,
-    /// The part of the scheduled calls.
+    /// What the sweep has taken from the calls' room, from protocol 6 on.
+    pub adoption_weight: u64,
+    /// The scheduled calls' part of the header's weight.
     pub due_weight: u64,
     /// What its calls did.
     pub usage: weight::Usage,
@@ -120,14 +125,7 @@ impl Draft {
                 .open_migration()
                 .map(|migration| parent.conversion_of(migration))
                 .transpose()?,
-            stages: vec![Stage {
-                tree,
-                system,
-                weight: 0,
-                visited: 0,
-                bytes: 0,
-                adopted: Adopted::default(),
-            }],
+            stages: vec![Stage::new(tree, system)?],
             stager: None,
             is_tracing: false,
             honest_room: u64::MAX,
@@ -156,7 +154,7 @@ impl Draft {
 
     /// The steps computed so far.
     pub fn steps(&self) -> u32 {
-        self.stages.len() as u32 - 1
+        self.last().steps
     }
 
     /// About how many bytes of items the steps so far add to the commit. For pacing only.
@@ -208,12 +206,17 @@ impl Draft {
 
     /// Whether a block may have one more step than was computed.
     pub fn can_step(&self) -> bool {
-        self.sweep().is_some_and(|sweep| sweep.can_step(self.last(), self.steps()))
+        self.sweep().is_some_and(|sweep| match self.ends_at_key() {
+            true => sweep.can_extend(self.last(), Aim::towards(&Position::HIGHEST, u32::MAX)),
+            false => sweep.can_step(self.last()),
+        })
     }
 
     /// Computes one more step, if [`Self::can_step`].
     pub fn step(&mut self) -> Result<(), Fault> {
-        if let Some(sweep) = self.sweep().filter(|_| self.can_step()) {
+        if self.ends_at_key() {
+            self.extend(Aim::towards(&Position::HIGHEST, self.steps() + 1))?;
+        } else if let Some(sweep) = self.sweep().filter(|_| self.can_step()) {
             let stage = sweep.step(self.last())?;
             self.stages.push(stage);
         }
@@ -257,7 +260,7 @@ impl Draft {
 
     /// Forgets the steps from the first that adopted from a file which has been changed since.
     pub fn drop_spoiled(&mut self) {
-        self.stages.truncate(self.intact_steps() as usize + 1);
+        self.stages.truncate(self.intact_stages().len());
     }
 
     /// Builds a block with at most `steps` of the computed steps, and as many candidates as fit, in
@@ -309,12 +312,13 @@ impl Draft {
     ) -> Result<Proposal, Fault> {
         let block_weight = self.last().system.block_weight;
         let wanted = weight::of_typical_transaction(self.parent.rules()).saturating_mul(batch.len() as u64);
-        let steps = self.leaving_room(steps, wanted).min(self.intact_steps());
+        let (steps, intact) = (self.leaving_room(steps, wanted), self.intact_stages());
+        let stage = &intact[intact.partition_point(|stage| stage.steps <= steps) - 1];
         let census = self.census();
         let mut execution =
-            self.execution(steps, time_ms, census.as_deref())?.limited(write_limit).within(self.honest_room);
+            self.execution(stage, time_ms, census.as_deref())?.limited(write_limit).within(self.honest_room);
         let mut set_aside = Vec::new();
-        self.stages[steps as usize].system.ration_demands(&mut governance);
+        stage.system.ration_demands(&mut governance);
         body.governance = due.map_or(Ok(Vec::new()), |share| execution.due(share))?;
         body.governance.extend(execution.accepted(governance)?);
 
@@ -342,14 +346,18 @@ impl Draft {
         }
         // No call affects a demand, and no demand a call, so they may as well be added last.
         body.governance.extend(execution.accepted(execution.demands())?);
-        let (applied, body) = (execution.finish(steps, time_ms, body)?, std::mem::take(body));
+        let names_end = self.ends_at_key() && stage.steps > 0;
+        body.governance.extend(names_end.then(|| Message::Sweep(stage.position.clone())));
+        let (applied, body) = (execution.finish(stage.steps, time_ms, body)?, std::mem::take(body));
         Ok(Proposal { block: Block { header: applied.state.header().clone(), body }, applied, set_aside })
     }
 
     /// Whether another leader's block has no message that this node would leave out for its harm. It runs no step.
     pub fn is_harmless(&self, block: &Block) -> Result<bool, Fault> {
-        let mut execution = self.execution(0, block.header.time_ms, None)?;
-        for message in block.body.governance.iter().filter(|it| !matches!(it, Message::Due(_))) {
+        let mut execution = self.execution(&self.stages[0], block.header.time_ms, None)?;
+        for message in
+            block.body.governance.iter().filter(|it| !matches!(it, Message::Due(_) | Message::Sweep(_)))
+        {
             if !execution.is_harmless(message)? {
                 return Ok(false);
             }
@@ -394,17 +402,10 @@ impl Draft {
         if header.parent != self.parent.header().hash() || header.height != self.parent.height() + 1 {
             return Err(ApplyError::Invalid(format!("it does not follow block {}", self.parent.height())));
         }
-        self.drop_spoiled();
-        while self.steps() < header.sweep_steps {
-            if !self.can_step() {
-                let (asked, most) = (header.sweep_steps, self.steps());
-                return Err(ApplyError::Invalid(format!("it has {asked} sweep steps, and may have {most}")));
-            }
-            self.step()?;
-        }
-        let census = self.census();
-        let mut execution = self.execution(header.sweep_steps, header.time_ms, census.as_deref())?;
-        for message in &body.governance {
+        let index = self.sweep_of(block)?;
+        let (stage, census) = (&self.stages[index], self.census());
+        let mut execution = self.execution(stage, header.time_ms, census.as_deref())?;
+        for message in &body.governance[..body.governance.len() - block.chunk_end().iter().len()] {
             let added = execution.message(message)?;
             added.map_err(|error| ApplyError::Invalid(format!("a governance message: {error}")))?;
         }
@@ -414,19 +415,19 @@ impl Draft {
             return Err(ApplyError::Invalid(format!("transaction {id}: {left_out}")));
         }
         before_roots();
-        Ok(execution.finish(header.sweep_steps, header.time_ms, body)?)
+        Ok(execution.finish(stage.steps, header.time_ms, body)?)
     }
 
-    /// Transactions go first: cuts `steps` until they have the `wanted` weight, but keeps one.
+    /// Transactions go first: cuts `steps` until they have the `wanted` weight, but keeps some.
     pub fn leaving_room(&self, steps: u32, wanted: u64) -> u32 {
         let (wanted, conversion) = (wanted.min(self.last().system.block_weight), self.conversion.as_ref());
-        let fitting = self.stages.partition_point(|stage| stage.call_weight(conversion) >= wanted) as u32 - 1;
-        fitting.max(1).min(steps).min(self.steps())
+        let fitting = self.stages.partition_point(|stage| stage.call_weight(conversion) >= wanted) - 1;
+        self.stages[fitting].steps.max(self.kept_steps()).min(steps).min(self.steps())
     }
 
-    /// The steps before the first that adopted from a file which has been changed since.
-    fn intact_steps(&self) -> u32 {
-        self.stages.partition_point(|stage| stage.adopted.seal.check().is_ok()) as u32 - 1
+    /// The stages before the first that adopted from a file which has been changed since.
+    fn intact_stages(&self) -> &[Stage] {
+        &self.stages[..self.stages.partition_point(|stage| stage.adopted.seal.check().is_ok())]
     }
 
     fn census(&self) -> Option<Arc<Census>> {
@@ -435,11 +436,11 @@ impl Draft {
 
     fn execution<'a>(
         &'a self,
-        steps: u32,
+        stage: &'a Stage,
         time_ms: u64,
         census: Option<&'a Census>,
     ) -> Result<Execution<'a>, Fault> {
-        let stage = &self.stages[steps as usize];
+        let stage = self.closed(stage)?;
         let stored = Stored {
             tree: &stage.tree,
             layout: stage.system.layout,

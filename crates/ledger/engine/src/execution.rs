@@ -36,6 +36,7 @@ pub(crate) struct Execution<'a> {
     calls: Calls<'a>,
     schedules: Schedules,
     sweep_weight: u64,
+    adoption_weight: u64,
     due_weight: u64,
     messages: usize,
     message_bytes: usize,
@@ -67,6 +68,7 @@ impl<'a> Execution<'a> {
             calls,
             schedules,
             sweep_weight: stage.weight,
+            adoption_weight: stage.adoption_weight(),
             due_weight: 0,
             staged: &stage.adopted.seal,
             messages: 0,
@@ -102,7 +104,10 @@ impl<'a> Execution<'a> {
             return Ok(followed.map_err(MessageError::Invalid));
         }
         let bytes = self.message_bytes + encode(message).len();
-        if self.messages == MAX_GOVERNANCE_MESSAGES || bytes > MAX_GOVERNANCE_BYTES {
+        // The end of the sweep has a place of its own.
+        let places = MAX_GOVERNANCE_MESSAGES
+            - usize::from(self.system.rules().ends_chunks_at_keys && self.stored.conversion.is_some());
+        if self.messages >= places || bytes > MAX_GOVERNANCE_BYTES {
             return Ok(Err(MessageError::Early("the block's share for governance is full".into())));
         }
         let checked = match self.governance.check(&self.system, &self.stored, message)? {
@@ -247,6 +252,7 @@ impl<'a> Execution<'a> {
             state,
             receipts,
             sweep_weight: self.sweep_weight,
+            adoption_weight: self.adoption_weight,
             due_weight: self.due_weight,
             usage,
             calls_weight: honest_weight,

@@ -4,7 +4,8 @@
 //! or socket, and thread count never shows in a result. A block runs in this order:
 //!
 //! 1. If it is the authorized height, the new code takes over.
-//! 2. The sweep converts stored items, for as many steps as the header states.
+//! 2. The sweep converts stored items, up to the position that the block names. Before protocol 6 it takes
+//!    as many steps as the header states.
 //! 3. Scheduled calls run, and governance messages take effect.
 //! 4. Transactions run. An item of the old layout is converted before their logic sees it.
 //!    A fold converts its whole account, or has the transaction wait if the account is large.

@@ -41,6 +41,7 @@ const PARKED: &[u8] = b"parked/";
 const JOBS: &[u8] = b"jobs-v1";
 const URGED: &[u8] = b"jobs-urged";
 const FILING: &[u8] = b"filing";
+const BEHIND: &[u8] = b"behind-schedule";
 const BOOKMARK: &[u8] = b"bookmark-v1/";
 
 /// The genesis document and the open motions can outgrow a record, so they are stored in parts.
@@ -133,6 +134,7 @@ impl Changes {
             self.0.insert(epoch_key(epoch.number), Some(encode(&**epoch)));
         }
         self.0.insert(FILING.to_vec(), system.open_migration().and_then(|it| it.filing.as_ref()).map(encode));
+        self.unless_default(BEHIND, &system.open_migration().map_or(0, |migration| migration.behind));
         let jobs = system.open_migration().map(|migration| &migration.jobs);
         self.unless_default(URGED, &jobs.map_or(0, |jobs| jobs.urged));
         self.0.insert(JOBS.to_vec(), jobs.filter(|jobs| !jobs.all().is_empty()).map(encode));
@@ -297,6 +299,7 @@ pub(crate) fn system(tree: &Tree, genesis: &Genesis) -> Result<System, Fault> {
     system.writes_listed_from = record(tree, WRITES_LISTED_FROM)?.flatten();
     if let Some(migration) = system.open_migration_mut() {
         migration.filing = record(tree, FILING)?;
+        migration.behind = record(tree, BEHIND)?.unwrap_or_default();
         migration.jobs.urged = record(tree, URGED)?.unwrap_or_default();
     }
     system.ballots.subjects = record(tree, SUBJECTS)?.flatten();

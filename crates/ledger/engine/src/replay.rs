@@ -116,11 +116,9 @@ impl Replay {
         let mut schedules = Schedules::new(&self.system, block.header.time_ms);
         self.system.migration.take_if(|_| sweep_ends);
         let governance = Governance { chain_id: &self.chain_id, genesis: &self.genesis, height };
-        for message in
-            block.body.governance.iter().filter(|message| {
-                !matches!(message, Message::Demand(_) | Message::Urge(_) | Message::Keys(_))
-            })
-        {
+        for message in block.body.governance.iter().filter(|message| {
+            !matches!(message, Message::Demand(_) | Message::Urge(_) | Message::Keys(_) | Message::Sweep(_))
+        }) {
             if let Message::Due(due) = message {
                 schedules.follow(due, &mut self.system, &mut calls)?.map_err(|reason| differs(&reason))?;
                 continue;

@@ -20,7 +20,8 @@ pub struct Header {
     pub parent: Hash,
     /// The leader's stamp, in Unix milliseconds. From protocol 2 on, calls can read it.
     pub time_ms: u64,
-    /// The sweep steps that the block runs before anything else.
+    /// The sweep steps that the block runs before anything else. From protocol 6 on a message says where the sweep ends,
+    /// and this is its weight in whole steps, or 1 if it is lighter.
     pub sweep_steps: u32,
     /// See [`Body::hash`].
     pub body_hash: Hash,

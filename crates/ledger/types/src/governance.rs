@@ -41,6 +41,9 @@ pub enum Message {
     /// one from a client or a peer, or votes for one that it cannot confirm.
     #[serde(skip_deserializing)]
     Raise(Protocol),
+    /// Where the block's sweep ends, from protocol 6 on. It is the last message, and only its leader's to give.
+    #[serde(skip_deserializing)]
+    Sweep(crate::Position),
 }
 
 impl Message {

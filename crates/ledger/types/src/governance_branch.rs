@@ -53,6 +53,7 @@ impl BorshSerialize for Message {
             (Self::Due(due), _) => (9u8, due).serialize(writer),
             (Self::Keys(change), _) => (8u8, change).serialize(writer),
             (Self::Raise(protocol), _) => (10u8, protocol).serialize(writer),
+            (Self::Sweep(end), _) => (11u8, end).serialize(writer),
         }
     }
 }
@@ -77,6 +78,7 @@ impl BorshDeserialize for Message {
             8 => read(reader).map(Self::Keys),
             9 => read(reader).map(Self::Due),
             10 => read(reader).map(Self::Raise),
+            11 => read(reader).map(Self::Sweep),
             tag => Err(io::Error::new(io::ErrorKind::InvalidData, format!("no message has the tag {tag}"))),
         }
     }

@@ -130,6 +130,8 @@ pub struct Rules {
     pub attests_terms: bool,
     /// A motion can change the capacity from a height.
     pub changes_capacity: bool,
+    /// A block names the position at which its sweep ends, and adopting that takes from the block weight.
+    pub ends_chunks_at_keys: bool,
 }
 
 impl Rules {
@@ -204,6 +206,7 @@ const PROTOCOL_1: Rules = Rules {
     lists_writes_in_correction: false,
     attests_terms: false,
     changes_capacity: false,
+    ends_chunks_at_keys: false,
 };
 
 /// Released with 0.5.0.
@@ -297,6 +300,9 @@ const PROTOCOL_6: Rules = Rules {
     lists_writes_in_correction: true,
     attests_terms: true,
     changes_capacity: true,
+    ends_chunks_at_keys: true,
+    allowance_quarters: 64,
+    fold_allowance_quarters: 64,
     ..PROTOCOL_5
 };
 

@@ -31,7 +31,8 @@ type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 #[derive(Parser)]
 struct Options {
     snapshot: PathBuf,
-    code: PathBuf,
+    /// The modules to upgrade to, one after the other, with commas between them.
+    code: String,
     scratch: PathBuf,
     #[arg(long, default_value_t = 2)]
     threads: usize,
@@ -44,9 +45,6 @@ struct Options {
     /// Rules that take over for those blocks.
     #[arg(long)]
     then: Option<PathBuf>,
-    /// In staged mode, the most time for a block's steps.
-    #[arg(long, default_value_t = u64::MAX)]
-    steps_ms: u64,
     /// The most steps of each block from H on. The last number repeats.
     #[arg(long, value_delimiter = ',', default_value = "1000000")]
     steps: Vec<u32>,
@@ -117,43 +115,46 @@ fn main() -> Result<()> {
     println!(
         "height  calls jobs steps    swept | ms: clean  steps  calls commit  stage | MB: written   disk | header"
     );
-    let mut blocks = 0;
-    for block in 0..BLOCKS_BEFORE + bench.options.blocks {
-        let Options { code, threads, steps, cold, cold_entries, calls, .. } = &bench.options;
-        let steps = block.checked_sub(BLOCKS_BEFORE).map_or(0, |index| steps[index.min(steps.len() - 1)]);
-        if block == BLOCKS_BEFORE {
-            let mut params = Params::for_devnet(Duration::from_secs(6), *threads as u64);
-            params.protocol = Protocol::numbered(bench.options.protocol).ok_or("no such protocol")?;
-            let mode = governance::Mode::forward(bench.options.provisional);
-            state = state.rehearsal_as(&fs::read(code)?, mode, Ceiling::default(), params)??;
-            state.compile_ahead()?;
-            let warm = [bench.store.branch_files(), bench.store.header_files()?].concat();
-            for name in disk.list()?.iter().filter(|name| *cold || *cold_entries && !warm.contains(name)) {
-                let file = disk.open_read_only(name)?;
-                file.uncache(0, file.size()?);
+    for code in bench.options.code.clone().split(',') {
+        let mut blocks = 0;
+        for block in 0..BLOCKS_BEFORE + bench.options.blocks {
+            let Options { threads, steps, cold, cold_entries, calls, .. } = &bench.options;
+            let steps = block.checked_sub(BLOCKS_BEFORE).map_or(0, |index| steps[index.min(steps.len() - 1)]);
+            if block == BLOCKS_BEFORE {
+                let mut params = Params::for_devnet(Duration::from_secs(6), *threads as u64);
+                params.protocol = Protocol::numbered(bench.options.protocol).ok_or("no such protocol")?;
+                let mode = governance::Mode::forward(bench.options.provisional);
+                state = state.rehearsal_as(&fs::read(code)?, mode, Ceiling::default(), params)??;
+                state.compile_ahead()?;
+                let warm = [bench.store.branch_files(), bench.store.header_files()?].concat();
+                for name in disk.list()?.iter().filter(|name| *cold || *cold_entries && !warm.contains(name))
+                {
+                    let file = disk.open_read_only(name)?;
+                    file.uncache(0, file.size()?);
+                }
+                let before = processor_seconds()?;
+                // A node takes a fold's census in the slots before this one.
+                while bench.options.mode == Mode::Staged
+                    && let Worked::Piece { bytes: 0, .. } =
+                        pool.install(|| bench.stager.work(&state, &|| ()))?
+                {}
+                let start = Instant::now() - bench.tail;
+                pool.install(|| bench.stage(&state, start))?;
+                (blocks, bench.spent) = (0, [processor_seconds()? - before, 0.0, 0.0]);
             }
-            let before = processor_seconds()?;
-            // A node takes a fold's census in the slots before this one.
-            while bench.options.mode == Mode::Staged
-                && let Worked::Piece { bytes: 0, .. } = pool.install(|| bench.stager.work(&state, &|| ()))?
-            {
+            let calls = runnable_calls(&state, &mut traffic, *calls)?;
+            state = pool.install(|| bench.slot(&state, steps, calls))?;
+            blocks += 1;
+            if block >= BLOCKS_BEFORE && state.system().open_migration().is_none() {
+                break;
             }
-            let start = Instant::now() - bench.tail;
-            pool.install(|| bench.stage(&state, start))?;
-            (blocks, bench.spent) = (0, [processor_seconds()? - before, 0.0, 0.0]);
         }
-        let calls = runnable_calls(&state, &mut traffic, *calls)?;
-        state = pool.install(|| bench.slot(&state, steps, calls))?;
-        blocks += 1;
-        if block >= BLOCKS_BEFORE && state.system().open_migration().is_none() {
-            break;
-        }
+        let [stager, steps, rest] =
+            bench.spent.map(|seconds| seconds * 1e9 / state.header().migration.done() as f64);
+        println!(
+            "{blocks} blocks from H. Core-ns an item: stager {stager:.0}, steps {steps:.0}, calls and commits {rest:.0}"
+        );
     }
-    let [stager, steps, rest] =
-        bench.spent.map(|seconds| seconds * 1e9 / state.header().migration.done() as f64);
-    println!(
-        "{blocks} blocks from H. Core-ns an item: stager {stager:.0}, steps {steps:.0}, calls and commits {rest:.0}"
-    );
     println!("peak memory {} MB", counter("status", "VmHWM:")? / 1000);
     if let Some(rules) = &bench.options.then {
         state = state.rehearsal(&fs::read(rules)?, Ceiling::default(), *state.params())??;
@@ -202,14 +203,13 @@ impl Bench {
         let mut lap = || std::mem::replace(&mut last, Instant::now()).elapsed();
         let mut draft = state.draft()?.adopting(&self.stager);
         let (clean, before_steps) = (lap(), processor_seconds()?);
+        if let Some(reach) = self.stager.reach(state).filter(|_| mode == Mode::Staged) {
+            self.steps.install(|| draft.sweep_to(&reach, most))?;
+        }
         while draft.steps() < most
             && draft.can_step()
             && match mode {
-                Mode::Staged => {
-                    draft.steps() == 0
-                        || !draft.waits_for_staging()
-                            && start.elapsed() < Duration::from_millis(self.options.steps_ms)
-                }
+                Mode::Staged => false,
                 Mode::Idle => draft.steps() == 0 || start.elapsed() + self.tail < slot,
                 Mode::Fixed => true,
             }

@@ -85,6 +85,7 @@ impl Governance<'_> {
                 false => Err(Stale(format!("the chain cannot raise itself to {protocol}"))),
             },
             Message::Due(_) => Err(Invalid("only a block's leader runs scheduled calls".into())),
+            Message::Sweep(_) => Err(Invalid("only a block's last message says where its sweep ends".into())),
             Message::Urge(account) => {
                 system.check_demand(stored, account, true)?.map(|()| Checked::Urge(account))
             }

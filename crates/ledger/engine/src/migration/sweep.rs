@@ -1,4 +1,6 @@
-//! The sweep: moves the cursor in steps of fixed weight, and stores what it passes in the new layout.
+//! The sweep: moves the cursor, and stores what it passes in the new layout.
+//!
+//! Up to protocol 5 a block takes steps of fixed weight. From 6 on it takes a [chunk](super::chunk) of the same work.
 
 use crate::{
     Conversion, Fault, Job, Migration, Parked, Pause, State, System, Unfolded,
@@ -7,14 +9,17 @@ use crate::{
     migration::fold::End,
     migration::handovers::Handovers,
     migration::stager::{Adopted, Table},
-    migration::unit::{Left, Sums, Unit, Units, stored},
+    migration::unit::{Left, Pass, Sums, Unit, Units, stored},
     records::{self, Changes},
-    registers::{Entering, Filed},
+    registers::{Entering, Filed, Sorted},
     weight,
 };
-use std::sync::Arc;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 use stepwise_state::{Extent, Limit, Range, Tree};
-use stepwise_types::{Height, Phase, limits::MAX_PARKED};
+use stepwise_types::{Height, Phase, Position, limits::MAX_PARKED};
 
 /// The most steps in a block that can weigh less than a whole one.
 const SHORT_STEPS: u64 = 3;
@@ -24,6 +29,8 @@ const SHORT_STEPS: u64 = 3;
 pub(crate) struct Stage {
     pub tree: Tree,
     pub system: System,
+    pub steps: u32,
+    pub position: Position,
     /// The weight of the steps so far.
     pub weight: u64,
     /// The items that they passed and that count against the ceiling.
@@ -31,6 +38,16 @@ pub(crate) struct Stage {
     /// About how many bytes of items they wrote. No result depends on it.
     pub bytes: u64,
     pub adopted: Adopted,
+    /// In a chunk: the weight of the staged work that would cost a block as much.
+    pub burden: u64,
+    /// In a chunk: the cells that wait for its end, to be stored as one run.
+    cells: Vec<Sorted>,
+    /// In a chunk: the same stage once it has ended.
+    pub closed: OnceLock<Arc<Stage>>,
+    /// Whether its position is in the work on registers.
+    pub has_begun_filing: bool,
+    /// By their accounts' keys, and only for jobs that have had no turn since it was counted.
+    pub left_of_jobs: BTreeMap<[u8; 32], u64>,
 }
 
 /// What all steps of one block share.
@@ -50,7 +67,7 @@ impl System {
         })
     }
 
-    /// What a block's steps may weigh before they take weight from its calls.
+    /// What a block's steps may weigh before they take weight from its calls. From protocol 6 on, the most that they may.
     pub fn allowance(&self, unit: Unit) -> u64 {
         let quarters = match unit {
             Unit::Item => self.rules().allowance_quarters,
@@ -61,7 +78,8 @@ impl System {
 
     /// The most that they may weigh. A quarter of the block weight is always open to calls.
     pub fn chunk_weight(&self, unit: Unit) -> u64 {
-        self.allowance(unit).saturating_add(self.block_weight / 4 * 3)
+        let from_calls = if self.rules().ends_chunks_at_keys { 0 } else { self.block_weight / 4 * 3 };
+        self.allowance(unit).saturating_add(from_calls)
     }
 }
 
@@ -95,8 +113,36 @@ impl State {
 }
 
 impl Stage {
+    /// Before the first step.
+    pub fn new(tree: Tree, system: System) -> Result<Self, Fault> {
+        let mut stage = Self {
+            tree,
+            has_begun_filing: system.open_migration().is_some_and(Migration::is_filing),
+            system,
+            steps: 0,
+            position: Position::default(),
+            weight: 0,
+            visited: 0,
+            bytes: 0,
+            adopted: Adopted::default(),
+            burden: 0,
+            cells: Vec::new(),
+            closed: OnceLock::new(),
+            left_of_jobs: BTreeMap::new(),
+        };
+        stage.locate().map(|()| stage)
+    }
+
+    /// A copy that can go on.
+    pub fn reopened(&self) -> Self {
+        Self { closed: OnceLock::new(), ..self.clone() }
+    }
+
     /// The weight that its steps leave to the block's calls.
     pub fn call_weight(&self, conversion: Option<&Conversion>) -> u64 {
+        if self.system.rules().ends_chunks_at_keys {
+            return self.system.block_weight - self.adoption_weight();
+        }
         let allowance = conversion.map_or(0, |conversion| self.system.allowance(conversion.unit()));
         self.system.block_weight.saturating_sub(self.weight.saturating_sub(allowance))
     }
@@ -111,7 +157,8 @@ impl Stage {
         self.is_awaited() || self.sweeps(unit)
     }
 
-    fn sweeps(&self, unit: Unit) -> bool {
+    /// Whether the phase and the ceiling on items let it go on.
+    pub fn sweeps(&self, unit: Unit) -> bool {
         let sweeps = |Migration { progress, ceiling, pause, retry, .. }: &Migration| {
             // No call converts a large account, and none can demand it until the retry takes it off the list.
             let repairs = self.system.rules().repairs_in_pause
@@ -124,13 +171,20 @@ impl Stage {
         self.system.open_migration().is_some_and(sweeps)
     }
 
-    fn migration(&mut self) -> &mut Migration {
+    pub fn migration(&mut self) -> &mut Migration {
         open(&mut self.system)
     }
 
-    /// Stores the cells of units that have left the old layout.
+    /// Takes the cells of units that have left the old layout.
     fn enter(&mut self, cells: impl Into<Entering>) -> Result<(), Fault> {
-        self.bytes += open(&mut self.system).enter(&mut self.tree, cells.into())?;
+        self.cells.extend(cells.into().sorted());
+        if self.system.rules().ends_chunks_at_keys { Ok(()) } else { self.store_cells() }
+    }
+
+    /// Stores those as one run.
+    pub fn store_cells(&mut self) -> Result<(), Fault> {
+        let cells = Entering { staged: std::mem::take(&mut self.cells), ..Entering::default() };
+        self.bytes += open(&mut self.system).enter(&mut self.tree, cells)?;
         Ok(())
     }
 
@@ -141,17 +195,18 @@ impl Stage {
 }
 
 impl Sweep<'_> {
-    /// Whether the rules allow another step after `stage`, which is step number `steps`.
-    pub fn can_step(&self, stage: &Stage, steps: u32) -> bool {
+    /// Whether the rules allow another step after `stage`.
+    pub fn can_step(&self, stage: &Stage) -> bool {
         let ceiling = stage.system.open_migration().and_then(|migration| migration.ceiling.steps);
         stage.has_work(self.units.unit())
-            && ceiling.is_none_or(|most| steps < most)
+            && ceiling.is_none_or(|most| stage.steps < most)
             && stage.weight + self.units.step_weight <= stage.system.chunk_weight(self.units.unit())
     }
 
     /// Runs one step. It ends with the item that spends its weight, so it weighs under two steps.
     pub fn step(&self, before: &Stage) -> Result<Stage, Fault> {
         let (mut stage, end) = (before.clone(), before.weight + self.units.step_weight);
+        stage.steps += 1;
         loop {
             let (visited, weight) = (stage.visited, end - stage.weight);
             let earlier = stage.tree.clone();
@@ -166,27 +221,40 @@ impl Sweep<'_> {
             if let Some(job) = migration.jobs.all().first().filter(is_due).cloned() {
                 self.work_on(&mut stage, job, limit)?;
             } else if let Some(from) = migration.retry.take() {
-                self.retry_parked(&mut stage, &from, limit)?;
+                self.retry_parked(&mut stage, &from, None, limit)?;
             } else if migration.is_filing() {
-                let Stage { tree, system, adopted, .. } = &mut stage;
-                let staged = self.staged.merge(tree, open(system), limit, adopted);
-                let Filed { weight, visited, bytes } = staged
-                    .map_or_else(|| open(system).file(&self.units.conversion.plan(), tree, limit), Ok)?;
-                (stage.weight, stage.visited, stage.bytes) =
-                    (stage.weight + weight, stage.visited + visited, stage.bytes + bytes);
+                self.file(&mut stage, limit)?;
             } else {
                 self.advance(&mut stage, limit)?;
             }
-            if let Some(handovers) = Handovers::of(self.units.conversion, &earlier, self.units.step_weight) {
-                let mut changes = Changes::default();
-                handovers.list_swept(&stage.tree, &mut changes)?;
-                stage.record(changes)?;
-            }
+            self.list_handovers(&mut stage, &earlier)?;
             stage.migration().settle(self.height);
             if self.units.unit() == Unit::Item || stage.weight >= end || !stage.has_work(self.units.unit()) {
-                return Ok(stage);
+                stage.has_begun_filing = stage.migration().is_filing();
+                return stage.locate().map(|()| stage);
             }
         }
+    }
+
+    /// Takes a step of the work on registers.
+    pub fn file(&self, stage: &mut Stage, limit: Limit) -> Result<(), Fault> {
+        let Stage { tree, system, adopted, .. } = stage;
+        let staged = self.staged.merge(tree, open(system), limit, adopted);
+        let Filed { weight, visited, bytes } =
+            staged.map_or_else(|| open(system).file(&self.units.conversion.plan(), tree, limit), Ok)?;
+        (stage.weight, stage.visited, stage.bytes) =
+            (stage.weight + weight, stage.visited + visited, stage.bytes + bytes);
+        Ok(())
+    }
+
+    /// Lists the changes of owner among the headers that were converted since the `earlier` tree.
+    pub fn list_handovers(&self, stage: &mut Stage, earlier: &Tree) -> Result<(), Fault> {
+        let Some(handovers) = Handovers::of(self.units.conversion, earlier, self.units.step_weight) else {
+            return Ok(());
+        };
+        let mut changes = Changes::default();
+        handovers.list_swept(&stage.tree, &mut changes)?;
+        stage.record(changes)
     }
 
     fn advance(&self, stage: &mut Stage, limit: Limit) -> Result<(), Fault> {
@@ -194,11 +262,8 @@ impl Sweep<'_> {
         let cursor = stage.migration().cursor.clone();
         let (range, from) = cursor.position().ok_or_else(|| broken("old items lie behind the cursor"))?;
         let pass = self.staged.pass(self.units, &stage.tree, (range, from), limit, &mut stage.adopted)?;
-        stage.migration().cursor = self.units.unit().cursor_after(range, pass.next);
-        stage.migration().count(pass.sums.converted, Count::Remaining, Count::Swept)?;
-        stage.tree = pass.tree;
-        stage.enter(pass.cells)?;
-        let Sums { weight, visited, converted } = pass.sums;
+        stage.migration().cursor = self.units.unit().cursor_after(range, pass.next.clone());
+        let Sums { weight, visited, converted, .. } = pass.sums;
         // Calls may add items ahead of the cursor faster than the ceiling lets it pass them.
         let is_overdue =
             stage.system.rules().overtakes_new_items && stage.migration().is_overdue(self.height);
@@ -207,6 +272,14 @@ impl Sweep<'_> {
         let is_cut_short = visited == limit.items && counted < visited;
         stage.weight += if is_cut_short { weight.max(limit.weight) } else { weight };
         stage.visited += counted;
+        self.take(stage, range, pass)
+    }
+
+    /// Takes over what a pass under the cursor has made, and what it has left.
+    pub fn take(&self, stage: &mut Stage, range: Range, pass: Pass) -> Result<(), Fault> {
+        stage.migration().count(pass.sums.converted, Count::Remaining, Count::Swept)?;
+        stage.tree = pass.tree;
+        stage.enter(pass.cells)?;
         stage.bytes += pass.bytes;
 
         let mut failed = Vec::new();
@@ -247,12 +320,20 @@ impl Sweep<'_> {
     }
 
     /// Gives parked items to the converters again, one by one: they are few and scattered.
-    fn retry_parked(&self, stage: &mut Stage, from: &[u8], limit: Limit) -> Result<(), Fault> {
+    pub fn retry_parked(
+        &self,
+        stage: &mut Stage,
+        from: &[u8],
+        until: Option<&[u8]>,
+        limit: Limit,
+    ) -> Result<(), Fault> {
         let (tree, weight, visited) = (stage.tree.clone(), stage.weight, stage.visited);
         let (mut changes, mut cells) = (Changes::default(), Entering::default());
         for record in records::parked(&tree, from) {
             let (key, parked) = record?;
-            if stage.weight - weight >= limit.weight || stage.visited - visited >= limit.items {
+            if limit.after(stage.weight - weight, stage.visited - visited).is_spent()
+                || until.is_some_and(|until| &key[..] >= until)
+            {
                 stage.migration().retry = Some(key);
                 break;
             }
@@ -291,7 +372,7 @@ impl Sweep<'_> {
     }
 
     /// Gives a large account its turn.
-    fn work_on(&self, stage: &mut Stage, job: Job, limit: Limit) -> Result<(), Fault> {
+    pub fn work_on(&self, stage: &mut Stage, job: Job, limit: Limit) -> Result<(), Fault> {
         let key = account_key(&job.account).0;
         let items = Unit::Account.items_at(&stage.tree, &key)?;
         let bookmark = records::bookmark(&stage.tree, &key)?;
@@ -327,6 +408,7 @@ impl Sweep<'_> {
         changes.bookmark(&key, None);
         let is_urged = stage.migration().jobs.is_urged(&job.account);
         stage.migration().jobs.remove(&job.account);
+        stage.left_of_jobs.remove(&key);
         match turn.end {
             End::Unfinished(bookmark) => {
                 changes.bookmark(&key, Some(&bookmark));
@@ -375,6 +457,6 @@ fn open(system: &mut System) -> &mut Migration {
     system.migration.as_mut().expect("a step has a migration")
 }
 
-fn broken(reason: &str) -> Fault {
+pub(super) fn broken(reason: &str) -> Fault {
     Fault::Inconsistent(reason.to_owned())
 }

@@ -14,7 +14,9 @@ use std::{
     ops::{Add, Range as Span, Sub},
     sync::Arc,
 };
-use stepwise_state::{Decided, Extent, Limit, Range, Replacement, Rewriter, Rewritten, Slice, Tree, Verdict};
+use stepwise_state::{
+    Decided, Extent, Limit, Mark, Range, Replacement, Rewriter, Rewritten, Slice, Tree, Verdict,
+};
 
 /// A worker offers to give way once for about this much weight.
 const GIVE_WAY_WEIGHT: u64 = 1_000_000;
@@ -52,6 +54,8 @@ pub(crate) struct Units<'a> {
 pub(crate) struct Sums {
     pub weight: u64,
     pub visited: u64,
+    /// The units that were converted.
+    pub replaced: u64,
     /// The old items that are no longer stored.
     pub converted: u64,
 }
@@ -88,6 +92,16 @@ pub(crate) enum Note {
     Left(Unfolded),
 }
 
+impl Pass {
+    /// Goes on with the one that follows it.
+    pub fn add(&mut self, next: Self) {
+        (self.tree, self.next, self.sums) = (next.tree, next.next, self.sums + next.sums);
+        self.left.extend(next.left);
+        self.cells.add(next.cells);
+        self.bytes += next.bytes;
+    }
+}
+
 impl Note {
     pub fn cells(&self) -> Option<&CellList> {
         match self {
@@ -117,6 +131,13 @@ impl Unit {
             (_, Some(key)) => Cursor::Entries(key),
             (_, None) => Cursor::End,
         }
+    }
+
+    /// The cursor right behind the account with this key.
+    pub(crate) fn cursor_past(self, key: &[u8]) -> Cursor {
+        let last = key.iter().rposition(|byte| *byte < u8::MAX);
+        let next = last.map(|last| [&key[..last], &[key[last] + 1], &vec![0; key.len() - last - 1]].concat());
+        self.cursor_after(Range::Headers, next)
     }
 
     /// How many items the old unit at `key` has.
@@ -168,13 +189,19 @@ impl<'a> Units<'a> {
         };
         for mark in rewritten.marks {
             let converted = mark.replaced + old_entries_before(Some(&mark.key));
-            marks.push((mark.key, Sums { weight: mark.weight, visited: mark.visited, converted }));
+            let Mark { key, weight, visited, replaced } = mark;
+            marks.push((key, Sums { weight, visited, replaced, converted }));
         }
         let converted = rewritten.replaced + old_entries_before(None);
         let sizes = entries.iter().map(|new| new.items.bytes());
         Ok(Pass {
             next: rewritten.next,
-            sums: Sums { weight: rewritten.weight, visited: rewritten.visited, converted },
+            sums: Sums {
+                weight: rewritten.weight,
+                visited: rewritten.visited,
+                replaced: rewritten.replaced,
+                converted,
+            },
             bytes: rewritten.bytes + sizes.sum::<u64>(),
             tree: rewritten.tree.replace_under(Range::Entries, &entries)?,
             left,
@@ -222,14 +249,14 @@ impl Worker<'_> {
     /// What one unit adds to a pass.
     pub fn visit(&mut self, key: &[u8], value: &[u8]) -> Result<(Sums, Option<Note>), Fault> {
         let (weight, verdict) = self.item(key, value, &mut Vec::new())?;
-        let (converted, note) = match verdict {
+        let (replaced, note) = match verdict {
             Verdict::Keep => (0, None),
             Verdict::Replace => (1, None),
             Verdict::Flag(note) => (0, Some(note)),
             Verdict::ReplaceAndFlag(note) => (1, Some(note)),
         };
         let old_entries = if let Some(Note::Entries(old, ..)) = note { old } else { 0 };
-        Ok((Sums { weight, visited: 1, converted: converted + old_entries }, note))
+        Ok((Sums { weight, visited: 1, replaced, converted: replaced + old_entries }, note))
     }
 
     /// What a unit weighs, given its conversion's weight.
@@ -397,6 +424,7 @@ impl Add for Sums {
         Self {
             weight: self.weight + other.weight,
             visited: self.visited + other.visited,
+            replaced: self.replaced + other.replaced,
             converted: self.converted + other.converted,
         }
     }
@@ -409,6 +437,7 @@ impl Sub for Sums {
         Self {
             weight: self.weight - other.weight,
             visited: self.visited - other.visited,
+            replaced: self.replaced - other.replaced,
             converted: self.converted - other.converted,
         }
     }

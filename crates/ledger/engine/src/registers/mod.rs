@@ -35,7 +35,7 @@ pub use cells::{Amount, CellList, decode_amount, encode_amount};
 pub use counter::{Counter, Recount};
 pub(crate) use counter::{Crossing, Plan};
 pub use gifts::{Given, PotCell, is_gift_record, visit_pots};
-pub(crate) use packed::{Entering, Tagged};
+pub(crate) use packed::{Entering, Sorted, Tagged};
 pub use read::{Listing, listed};
 pub use runs::Filing;
 pub(crate) use runs::{Filed, RUNS, add};

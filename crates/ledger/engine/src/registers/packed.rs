@@ -1,7 +1,12 @@
 //! Cells in key order, packed, and how several such lists are merged.
 
 use super::{CellList, Cells, cells::shared_bytes, decode_amount, encode_amount};
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{
+    cmp::Ordering,
+    collections::{BinaryHeap, binary_heap::PeekMut},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 use stepwise_vm::abi::read_short;
 
 /// Most parts of a cell are no longer than this, and a copy of a fixed size is no call.
@@ -102,11 +107,13 @@ impl Tagged {
     }
 }
 
+/// Sorted cells, of which those with these tags count.
+pub(crate) type Sorted = (Arc<Tagged>, RangeInclusive<u32>);
+
 /// What some units add to the registers that are being built. The stager has sorted most of it.
 #[derive(Default)]
 pub(crate) struct Entering {
-    /// Sorted cells, of which those with these tags count.
-    pub staged: Vec<(Arc<Tagged>, RangeInclusive<u32>)>,
+    pub staged: Vec<Sorted>,
     pub loose: Cells,
 }
 
@@ -135,7 +142,36 @@ impl Source<'_> {
     }
 }
 
+/// The lowest key is the greatest, so it is at the top of a heap.
+impl Ord for Source<'_> {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.cells.key().cmp(self.cells.key())
+    }
+}
+
+impl PartialOrd for Source<'_> {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Source<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Source<'_> {}
+
 impl Entering {
+    /// All of them as sorted lists.
+    pub fn sorted(mut self) -> Vec<Sorted> {
+        self.staged.extend(self.loose.into_parts(u32::MAX).into_iter().map(|part| (part, 0..=u32::MAX)));
+        self.staged
+    }
+
     pub fn is_empty(&self) -> bool {
         self.staged.is_empty() && self.loose.list.is_empty()
     }
@@ -146,17 +182,18 @@ impl Entering {
     }
 
     /// Shows `visit` each key in order, with its stored total unless that is zero.
-    pub fn add_up(mut self, mut visit: impl FnMut(&[u8], &[u8])) {
-        self.staged.extend(self.loose.into_parts(u32::MAX).into_iter().map(|part| (part, 0..=u32::MAX)));
-        let mut sources = Vec::from_iter(self.staged.iter().map(|(tagged, wanted)| Source {
+    pub fn add_up(self, mut visit: impl FnMut(&[u8], &[u8])) {
+        let lists = self.sorted();
+        let mut sources = Vec::from_iter(lists.iter().map(|(tagged, wanted)| Source {
             cells: Unpacker::new(&tagged.cells.bytes),
             tags: tagged.tags.iter(),
             wanted: wanted.clone(),
         }));
         sources.retain_mut(|source| source.advance().is_some());
         let (mut key, mut total) = (Vec::new(), vec![0]);
-        while let Some(lowest) = (0..sources.len()).min_by_key(|at| sources[*at].cells.key()) {
-            let cell = &sources[lowest].cells;
+        let mut sources = BinaryHeap::from_iter(&mut sources);
+        while let Some(mut lowest) = sources.peek_mut() {
+            let cell = &lowest.cells;
             if cell.key() == key {
                 let sum = decode_amount(&total).wrapping_add(decode_amount(cell.amount));
                 total.clear();
@@ -168,8 +205,8 @@ impl Entering {
                 cell.key().clone_into(&mut key);
                 cell.amount.clone_into(&mut total);
             }
-            if sources[lowest].advance().is_none() {
-                sources.swap_remove(lowest);
+            if lowest.advance().is_none() {
+                PeekMut::pop(lowest);
             }
         }
         if total != [0] {

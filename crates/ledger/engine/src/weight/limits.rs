@@ -1,6 +1,6 @@
 //! What a block may hold. It follows from replicated state alone, so it is the same whoever leads or is away.
 
-use crate::{State, System, Unit};
+use crate::{State, System, Unit, migration::chunk::IN_BLOCK};
 use stepwise_types::{
     Params,
     capacity::{STANDARD_TRANSFER, capacity_of},
@@ -14,7 +14,8 @@ const UNSTAGED_PARTS: u64 = 8;
 pub struct Limits {
     /// The honest weight of its calls, scheduled ones too.
     pub calls: u64,
-    /// The weight of the staged steps that fit beside those.
+    /// The weight of the staged steps that fit beside those. From protocol 6 on, adopting them takes up to half of the calls'
+    /// room, or a quarter if calls want it.
     pub sweep: u64,
     /// The same for steps of a kind that cannot be staged. It holds one at least.
     pub unstaged: u64,
@@ -55,7 +56,10 @@ impl System {
             calls: self.call_limit(params.block_time_ms),
             // Protocol 1 has no allowance, but calls within their limit leave more than this of the block weight.
             sweep: self.allowance(unit).max(self.block_weight / 4),
-            unstaged: (self.block_weight / UNSTAGED_PARTS).max(params.step_weight),
+            unstaged: params.step_weight.max(match self.rules().ends_chunks_at_keys {
+                true => self.allowance(unit) / IN_BLOCK,
+                false => self.block_weight / UNSTAGED_PARTS,
+            }),
         }
     }
 }

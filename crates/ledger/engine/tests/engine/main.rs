@@ -5,6 +5,7 @@ mod blocks;
 mod brakes;
 mod capacity;
 mod changeover;
+mod chunks;
 mod containment;
 mod due;
 mod fold;

@@ -7,7 +7,7 @@ use stepwise_engine::{Draft, Proposal, Staged, Stager, State, Worked, item::acco
 use stepwise_fixtures::ledger::*;
 use stepwise_state::{Disk, Store};
 use stepwise_types::{
-    Outcome, Params, Phase, Protocol, Transaction,
+    Outcome, Params, Phase, Position, Protocol, Transaction,
     governance::{Action, Ceiling, Message},
 };
 
@@ -28,6 +28,8 @@ struct Follower {
 enum Event {
     /// A block with up to this many steps. Something happens after the follower has taken them.
     Block(u32, Vec<Value>, Option<Box<Event>>),
+    /// A block of the follower's own, which ends where it has staged, or else at this key.
+    Lead(Option<[u8; 32]>, Vec<Value>),
     Stage(usize),
     /// The stager is handed the state before the last block.
     StageLate,
@@ -83,6 +85,24 @@ impl Follower {
         draft
     }
 
+    /// The follower leads, and a node that stages nothing must agree.
+    fn lead(&mut self, key: Option<[u8; 32]>, calls: &[Value]) {
+        let state = self.chain.state.clone();
+        let Some((start, reach)) = state.position().unwrap().zip(self.stager.reach(&state)) else { return };
+        assert!(start <= reach);
+        let end = key.map_or(reach, |key| Position { key: key.into(), ..start });
+        let mut draft = state.draft().unwrap().adopting(&self.stager);
+        draft.sweep_to(&end, u32::MAX).unwrap();
+        let transactions = calls.iter().map(|call| self.chain.sign(call)).collect();
+        let Proposal { block, applied, .. } =
+            draft.propose(draft.steps(), 0, Vec::new(), transactions, &|| true).unwrap();
+        state.draft().unwrap().apply(&block).unwrap();
+        self.chain.store.commit(applied.state.tree(), &[]).unwrap();
+        self.chain.store.audit().unwrap();
+        self.chain.state = applied.state;
+        self.chain.history.push((block, applied.receipts, state));
+    }
+
     fn unused_files(&self) -> Vec<String> {
         let copy = self.chain.disk.copy();
         drop(Store::open(Arc::new(copy.clone())).unwrap());
@@ -107,6 +127,7 @@ impl Follower {
             Event::Block(steps, calls, meanwhile) => {
                 self.block(*steps, calls, |this| meanwhile.iter().for_each(|event| this.play(event, repair)));
             }
+            Event::Lead(key, calls) => self.lead(*key, calls),
             Event::Stage(pieces) => self.stage(&self.chain.state, *pieces),
             Event::StageLate => self.stage(&self.chain.history.last().unwrap().2, 5),
             Event::FailWrites(after) => {
@@ -185,6 +206,7 @@ fn event() -> impl Strategy<Value = Event> {
     let calls = prop::collection::vec(call(), 0..25);
     let ceiling = (prop::option::of(1..6u32), prop::option::of(1..200u64));
     prop_oneof![
+        4 => (any::<Option<[u8; 32]>>(), prop::collection::vec(call(), 0..25)).prop_map(|(key, calls)| Event::Lead(key, calls)),
         14 => (0..7u32, calls, prop::option::of(background().prop_map(Box::new)))
             .prop_map(|(steps, calls, meanwhile)| Event::Block(steps, calls, meanwhile)),
         12 => background(),
@@ -197,7 +219,7 @@ fn event() -> impl Strategy<Value = Event> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(48))]
+    #![proptest_config(ProptestConfig::with_cases(64))]
 
     #[test]
     fn any_staging_gives_the_headers_of_none(
@@ -210,7 +232,7 @@ proptest! {
             ("faulty/marrow-v3-split", "faulty/marrow-v3-repair"),
         ]),
         scale in prop_oneof![Just(1), Just(6)],
-        protocol in prop::sample::select(Protocol::known()),
+        protocol in prop_oneof![prop::sample::select(Protocol::known()), Just(Protocol::newest())],
         before_h in 0..4usize,
         events in prop::collection::vec(event(), 1..30),
     ) {
@@ -503,7 +525,7 @@ fn unstaged_after_payments(is_refreshed: bool) -> (u64, u64) {
     if draft.waits_for_staging() {
         follower.stage_all();
     }
-    draft.step().unwrap();
+    draft.sweep_to(&follower.stager.reach(&follower.chain.state).unwrap(), 1).unwrap();
     (draft.unstaged_weight(), draft.adopted_weight())
 }
 
@@ -514,8 +536,7 @@ fn a_step_that_payments_have_lightened_is_staged_further_once_the_stager_has_see
 }
 
 #[test]
-#[should_panic(expected = "known issue: lightened-step")]
-fn known_issue_a_step_that_payments_have_lightened_converts_little_in_its_block() {
+fn a_step_that_payments_have_lightened_converts_little_in_its_block() {
     let (unstaged, adopted) = unstaged_after_payments(false);
-    assert!(unstaged < adopted / 4, "known issue: lightened-step: {unstaged} beside {adopted}");
+    assert!(unstaged < adopted / 4, "{unstaged} beside {adopted}");
 }

@@ -117,6 +117,7 @@ fn share(message: &Message) -> (Discriminant<Message>, Option<PublicKey>) {
         | Message::Urge(_)
         | Message::Due(_)
         | Message::Raise(_)
+        | Message::Sweep(_)
         | Message::Correction(_) => None,
     };
     (discriminant(message), signer)

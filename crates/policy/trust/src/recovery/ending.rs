@@ -124,7 +124,8 @@ impl<'a> Ending<'a> {
 
     /// An intact validator has cast no vote in the next epoch, so more than f of its members rule out blocks there.
     fn doubt_of_next_epoch(&self) -> Option<String> {
-        let with_motions = self.blocks.iter().find(|block| !block.body.governance.is_empty());
+        let with_motions =
+            self.blocks.iter().find(|block| block.body.governance.len() > block.chunk_end().iter().len());
         if let Some(decided) = with_motions.map(|block| block.header.height)
             && decided.saturating_add(self.highest.notice_blocks) <= self.end().saturating_add(1)
         {

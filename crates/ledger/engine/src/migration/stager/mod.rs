@@ -1,15 +1,15 @@
-//! Converts ahead of the cursor, so that a block's steps have only to adopt the result.
+//! Converts ahead of the cursor, so that a block has only to adopt the result.
 //!
 //! What becomes of a unit depends on its bytes and the conversion alone. So the stager runs the sweep's own
-//! passes on a committed state, and writes their pages to segments that no commit uses yet. A step compares
+//! passes on a committed state, and writes their pages to segments that no commit uses yet. A block compares
 //! that state with its own, corrects the few units that calls have changed since, and links the pages in.
 //!
 //! Staged work is a cache. With any of it, with none, or with its files changed, a block has the same header.
 
 mod census;
+mod frontier;
 mod job;
 mod merge;
-mod outlook;
 mod retry;
 mod stretch;
 mod table;
@@ -20,14 +20,14 @@ pub(crate) use table::{Adopted, Table};
 
 use crate::{Fault, State, System, migration::unit::Units};
 use arc_swap::{ArcSwap, ArcSwapOption};
-use outlook::Outlook;
+use frontier::Frontier;
 use parking_lot::Mutex;
 use std::sync::{
     Arc,
     atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
 };
 use stepwise_state::{Store, Tree};
-use stepwise_types::Phase;
+use stepwise_types::{Leg, Phase, Position};
 use table::Terms;
 use work::Work;
 
@@ -65,7 +65,7 @@ pub enum Worked {
 /// How far the stager is ahead of one state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Staged {
-    /// About how many of the coming steps only adopt. They may be more than one block can have.
+    /// What is staged in a row, in steps of weight. It may be more than one block can have.
     pub steps: u32,
     /// Whether those reach the end of the migration.
     pub is_all: bool,
@@ -155,7 +155,7 @@ impl Stager {
     }
 
     /// Says whether a block waits for its steps to be staged. They then go before the census, and before giants that nobody waits for.
-    /// No lookahead bounds those that are owed.
+    /// No lack of room holds up those that are owed.
     pub fn set_awaited(&self, is_awaited: bool) {
         self.0.is_awaited.store(is_awaited, Relaxed);
     }
@@ -198,7 +198,24 @@ impl Stager {
         look().unwrap_or_default()
     }
 
-    /// The same inside a block. It may stop counting at `enough` steps.
+    /// The position up to which the blocks after `state` only adopt, if the next one has a migration. Work that no stager can
+    /// take ahead counts as reached, since it takes its full cost from the block.
+    pub fn reach(&self, state: &State) -> Option<Position> {
+        let (system, step_weight) = (state.next_system().ok()?, state.params().step_weight);
+        system.open_migration()?;
+        let system = state.with_giants(system).ok()?;
+        let migration = system.open_migration()?;
+        if !system.can_be_staged(step_weight) {
+            return Some(migration.on_leg(Leg::Done, 0));
+        }
+        let units =
+            Units { conversion: &state.conversion_of(migration).ok()?, step_weight, give_way: &|| () };
+        let table = self.table(&system, step_weight).filter(|table| table.seal().check().is_ok());
+        let frontier = Frontier::of(&table.unwrap_or_default(), state.tree(), migration, units, u64::MAX);
+        frontier.ok()?.position(state.tree(), migration, units).ok()
+    }
+
+    /// As [`Self::staged`], inside a block. It may stop counting at `enough` steps.
     pub(crate) fn ahead_of(
         &self,
         tree: &Tree,
@@ -209,8 +226,11 @@ impl Stager {
         let table = self.table(system, units.step_weight)?;
         let migration = system.open_migration()?;
         table.seal().check().ok()?;
-        let Outlook { steps, bytes, gap, .. } = Outlook::of(&table, tree, migration, units, enough).ok()?;
-        Some(Staged { steps, bytes, is_all: gap.is_none() && migration.progress.phase == Phase::Migrating })
+        let frontier =
+            Frontier::of(&table, tree, migration, units, units.step_weight.saturating_mul(enough.into()))
+                .ok()?;
+        let is_all = frontier.gap.is_none() && migration.progress.phase == Phase::Migrating;
+        Some(Staged { steps: frontier.steps(migration, units.step_weight), bytes: frontier.bytes, is_all })
     }
 
     /// What is known of the old accounts in the block after `parent`.

@@ -17,7 +17,7 @@ const REDONE_BYTES: u64 = 1 << 10;
 /// The units of one group share about this many of those records.
 const GROUP_BRANCHES: u64 = 2;
 
-const UNLIMITED: Limit = Limit { weight: u64::MAX, items: u64::MAX };
+pub(super) const UNLIMITED: Limit = Limit { weight: u64::MAX, items: u64::MAX };
 
 /// What a pass over some keys makes of one version of the ledger.
 #[derive(Clone)]
@@ -57,6 +57,24 @@ pub(super) struct Converted {
     pub from: Vec<u8>,
     pub pass: Pass,
     base: Tree,
+}
+
+/// What a pass makes of some of a stretch's keys, before it is laid over the ledger.
+pub(super) struct Cut {
+    pub excerpt: Excerpt,
+    /// Its tree is still the ledger.
+    pub pass: Pass,
+}
+
+impl Cut {
+    /// This one and the next as one.
+    pub fn followed_by(mut self, next: Self) -> Result<Self, Fault> {
+        let Excerpt { tree, spans, .. } = &mut self.excerpt;
+        *tree = tree.overlaid(&next.excerpt)?;
+        spans.iter_mut().zip(&next.excerpt.spans).for_each(|(ours, theirs)| *ours = ours.or(theirs));
+        self.pass.add(next.pass);
+        Ok(self)
+    }
 }
 
 impl Converted {
@@ -127,6 +145,18 @@ impl Stretch {
         sum(&self.groups)
     }
 
+    pub fn sums_of(&self, groups: Span<usize>) -> Sums {
+        sum(&self.groups[groups])
+    }
+
+    /// About the memory that it takes.
+    pub fn memory(&self) -> u64 {
+        let cells = self.cells.iter().map(|part| part.bytes()).sum::<u64>();
+        cells
+            + (self.groups.len() * (size_of::<Group>() + self.from().len())) as u64
+            + self.redone() * REDONE_BYTES
+    }
+
     /// The cells of its first `count` groups.
     fn cells_of(&self, count: usize) -> Entering {
         let (groups, mut cells) = (&self.groups[..count], Entering::default());
@@ -144,18 +174,19 @@ impl Stretch {
         self.groups.iter().map(|group| group.redone).sum()
     }
 
-    /// What a pass over `tree` from `from` gives, up to `limit` or an edge of a group before that. `None` if
+    /// What a pass over `tree` gives, up to `until` and `limit` or an edge of a group before those. `None` if
     /// `tree` is no successor of the base.
-    pub fn pass(
+    pub fn cut(
         &self,
         units: Units<'_>,
         tree: &Tree,
-        from: &[u8],
+        Extent { from, until, .. }: Extent<'_>,
         limit: Limit,
-    ) -> Result<Option<Pass>, Fault> {
+    ) -> Result<Option<Cut>, Fault> {
         // The limit falls in the group after those that fit, or in the next if calls have made them lighter.
         let start = self.group_of(from);
-        let end = (start + 3 + self.fitting(start + 1, limit)).min(self.groups.len());
+        let last = until.map_or(self.groups.len() - 1, |until| self.group_of(until));
+        let end = 1 + last.min(start + 2 + self.fitting(start + 1, limit));
         let mut part = self.part(start..end);
         if from != part.from() {
             let (sums, amends, _) = units.weigh(
@@ -168,19 +199,21 @@ impl Stretch {
         }
         let Some(part) = part.rebased(units, tree)? else { return Ok(None) };
 
-        let whole = part.fitting(0, limit);
+        let is_crossed = until.is_some_and(|until| part.until.as_deref().is_none_or(|end| until < end));
+        let whole = part.fitting(0, limit).min(part.groups.len() - usize::from(is_crossed));
         let (mut sums, mut next) = (sum(&part.groups[..whole]), part.until.clone());
         let mut cells = part.cells_of(whole);
         if let Some(group) = part.groups.get(whole) {
-            let extent = Extent { until: part.edge(whole + 1), ..Extent::from(self.range, &group.from) };
+            let until = part.edge(whole + 1).into_iter().chain(until).min();
+            let extent = Extent { until, ..Extent::from(self.range, &group.from) };
             let (cut, its_cells);
             (cut, its_cells, next) = units.weigh(tree, extent, sums.leave(limit))?;
             cells.loose.list.add(&its_cells);
             sums = sums + cut;
         }
         let keys = Spans::between(from, next.as_deref());
-        Ok(Some(Pass {
-            tree: tree.overlaid(&part.excerpt.within(&keys))?,
+        let pass = Pass {
+            tree: tree.clone(),
             left: part.left.iter().filter(|left| keys.contains(&left.key)).cloned().collect(),
             bytes: part.groups[..whole].iter().map(|group| group.redone.min(GROUP_BRANCHES)).sum::<u64>()
                 * REDONE_BYTES,
@@ -188,7 +221,8 @@ impl Stretch {
             cells,
             sums,
             next,
-        }))
+        };
+        Ok(Some(Cut { excerpt: part.excerpt.within(&keys), pass }))
     }
 
     /// How many groups from `start` on leave some of `limit`, so that a pass would visit all their units.
@@ -223,6 +257,9 @@ impl Stretch {
     pub fn rebased(mut self, units: Units<'_>, tree: &Tree) -> Result<Option<Self>, Fault> {
         let base = std::mem::replace(&mut self.base, tree.clone());
         let (range, keys) = (self.range, Spans::between(self.from(), self.until.as_deref()));
+        if [Range::Headers, Range::Entries].iter().all(|range| base.root(*range) == tree.root(*range)) {
+            return Ok(Some(self));
+        }
         let (mut before, mut after) = (units.worker(&base, range)?, units.worker(tree, range)?);
         let (mut changes, mut entries) = (Vec::new(), BTreeMap::new());
         for Difference { key, ours, theirs } in base.differences_in(tree, range, &keys)? {

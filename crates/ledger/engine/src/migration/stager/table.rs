@@ -1,12 +1,18 @@
 //! All that is staged at one moment, and how a step adopts from it.
 
-use super::{job::Turns, merge::StagedMerge, retry::StagedRetry, stretch::Stretch};
+use super::{
+    job::{StagedTurn, Turns},
+    merge::StagedMerge,
+    retry::StagedRetry,
+    stretch::{Cut, Stretch, UNLIMITED},
+};
 use crate::{
     Fault, Migration, System,
     migration::fold::{Bookmark, Turn},
-    migration::unit::{Pass, Sums, Units},
+    migration::unit::{Left, Pass, Sums, Units},
     registers::{Filed, Filing},
 };
+use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::{Extent, Limit, Range, Seal, Tree};
 use stepwise_types::{Hash, Height};
@@ -79,26 +85,79 @@ impl Table {
             && !limit.is_spent()
             && let Some(from) = all.next.take()
         {
-            let convert =
-                |until| units.pass(&all.tree, Extent { until, ..Extent::from(range, &from) }, limit);
-            let pass = match self.stretch_at(range, &from) {
-                None => convert(None)?,
-                Some(stretch) => {
-                    match adopted.from(&stretch.seal, || stretch.pass(units, &all.tree, &from, limit)) {
-                        Some(pass) => {
-                            adopted.weight += pass.sums.weight;
-                            pass
-                        }
-                        None => convert(stretch.until.as_deref())?,
-                    }
-                }
-            };
-            (all.tree, all.next, all.sums) = (pass.tree, pass.next, all.sums + pass.sums);
-            all.left.extend(pass.left);
-            all.cells.add(pass.cells);
-            all.bytes += pass.bytes;
+            all.add(self.piece(units, &all.tree, Extent::from(range, &from), limit, adopted)?);
         }
         Ok(all)
+    }
+
+    /// The start of that pass over an extent that is not empty: all that is staged in a row, or one step that is not.
+    pub fn piece(
+        &self,
+        units: Units<'_>,
+        tree: &Tree,
+        extent: Extent<'_>,
+        limit: Limit,
+        adopted: &mut Adopted,
+    ) -> Result<Pass, Fault> {
+        self.splice(units, tree, extent, limit, adopted).map(Ok).unwrap_or_else(|| {
+            let spoiled_until = self.stretches_in(extent).next().and_then(|it| it.until.as_deref());
+            let extent = Extent { until: extent.until.into_iter().chain(spoiled_until).min(), ..extent };
+            units.pass(tree, extent, Limit { weight: limit.weight.min(units.step_weight), ..limit })
+        })
+    }
+
+    /// Brings the stretches level with `tree` on all cores, joins them, and lays them over it at once.
+    fn splice(
+        &self,
+        units: Units<'_>,
+        tree: &Tree,
+        extent: Extent<'_>,
+        limit: Limit,
+        adopted: &mut Adopted,
+    ) -> Option<Pass> {
+        // Only the first knows its limit beforehand. The others count if they fit whole.
+        let (mut stretches, mut room) = (self.stretches_in(extent), limit);
+        let first = stretches.next()?;
+        room = first.sums_of(first.group_of(extent.from)..first.groups.len()).leave(room);
+        let later = stretches.take_while(|stretch| {
+            room = stretch.sums().leave(room);
+            !room.is_spent()
+        });
+        let later = later.map(|stretch| (stretch, Extent { from: stretch.from(), ..extent }, UNLIMITED));
+        let planned = Vec::from_iter([(first, extent, limit)].into_iter().chain(later));
+        let cuts = planned.par_iter().map(|(stretch, extent, limit)| {
+            if_intact(&stretch.seal, || stretch.cut(units, tree, *extent, *limit))
+        });
+
+        let (mut taken, mut seal, mut room) = (Vec::<Cut>::new(), Seal::default(), limit);
+        for (cut, (stretch, extent, _)) in cuts.collect::<Vec<_>>().into_iter().zip(&planned) {
+            let Some(cut) = cut else { break };
+            room = cut.pass.sums.leave(room);
+            if taken
+                .last()
+                .is_some_and(|last| room.is_spent() || last.pass.next.as_deref() != Some(extent.from))
+            {
+                break;
+            }
+            seal.include(&stretch.seal);
+            taken.push(cut);
+        }
+        let pass = adopted.from(&seal, || {
+            let joined = taken.into_par_iter().map(Ok).try_reduce_with(Cut::followed_by).transpose()?;
+            joined
+                .map(|Cut { excerpt, pass }| Ok(Pass { tree: tree.overlaid(&excerpt)?, ..pass }))
+                .transpose()
+        })?;
+        adopted.weight += pass.sums.weight;
+        Some(pass)
+    }
+
+    /// The units of `extent` that are staged as left in the old layout. Blocks may have converted some since.
+    pub fn left_in<'a>(&'a self, extent: Extent<'a>) -> impl Iterator<Item = &'a Left> {
+        let left = self.stretches_in(extent).flat_map(|stretch| &stretch.left);
+        left.filter(move |it| {
+            extent.from <= &it.key[..] && extent.until.is_none_or(|until| &it.key[..] < until)
+        })
     }
 
     /// The same for the one parked unit at which `extent` starts.
@@ -126,8 +185,7 @@ impl Table {
         limit: Limit,
         adopted: &mut Adopted,
     ) -> Option<Turn> {
-        let staged =
-            self.jobs.get(key)?.from(bookmark).first().filter(|it| it.fits(limit, units.step_weight))?;
+        let staged = self.turns(key, bookmark).first().filter(|it| it.fits(limit, units.step_weight))?;
         let turn = adopted.from(&staged.seal, || staged.on(tree).map(Some))?;
         adopted.weight += turn.weight.min(units.step_weight);
         Some(turn)
@@ -152,6 +210,11 @@ impl Table {
         Some(Filed { bytes: 0, ..staged.filed })
     }
 
+    /// The turns of the account with this key, from a bookmark on.
+    pub(super) fn turns(&self, key: &[u8], bookmark: &Bookmark) -> &[Arc<StagedTurn>] {
+        self.jobs.get(key).map_or(&[], |turns| turns.from(bookmark))
+    }
+
     /// The steps of the merge from this point on.
     pub(super) fn merges_from(&self, filing: &Filing) -> &[Arc<StagedMerge>] {
         &self.merges
@@ -171,9 +234,9 @@ impl Table {
         self.written().map(|(bytes, _)| bytes).sum()
     }
 
-    /// The memory that its cells take.
-    pub(super) fn cell_bytes(&self) -> u64 {
-        self.stretches.iter().flat_map(|stretch| &stretch.cells).map(|part| part.bytes()).sum()
+    /// About the memory that its stretches take.
+    pub(super) fn memory(&self) -> u64 {
+        self.stretches.iter().map(|stretch| stretch.memory()).sum()
     }
 
     /// All its files.
@@ -192,16 +255,23 @@ impl Table {
             .chain(self.merges.iter().map(|merge| (merge.bytes, &merge.seal)))
     }
 
-    fn stretch_at(&self, range: Range, key: &[u8]) -> Option<&Stretch> {
-        self.stretches_from(range, key).first().map(Arc::as_ref)
+    /// The stretches in a row that have keys of `extent`, from the one that has its first.
+    fn stretches_in<'a>(&'a self, extent: Extent<'a>) -> impl Iterator<Item = &'a Stretch> {
+        let Extent { range, from, until, .. } = extent;
+        let is_inside = move |it: &&Stretch| it.range == range && until.is_none_or(|until| it.from() < until);
+        self.stretches_from(range, from).iter().map(Arc::as_ref).take_while(is_inside)
     }
 }
 
 impl Adopted {
-    /// Takes something from intact files. A fault only spoils them: if it was not theirs, the plain sweep
-    /// meets it too.
+    /// Takes something from intact files.
     fn from<T>(&mut self, seal: &Seal, take: impl FnOnce() -> Result<Option<T>, Fault>) -> Option<T> {
-        seal.check().ok()?;
-        take().inspect_err(|_| seal.spoil()).ok()?.inspect(|_| self.seal.include(seal))
+        if_intact(seal, take).inspect(|_| self.seal.include(seal))
     }
+}
+
+/// A fault only spoils the files: if it was not theirs, the plain sweep meets it too.
+fn if_intact<T>(seal: &Seal, take: impl FnOnce() -> Result<Option<T>, Fault>) -> Option<T> {
+    seal.check().ok()?;
+    take().inspect_err(|_| seal.spoil()).ok()?
 }

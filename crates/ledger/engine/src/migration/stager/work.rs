@@ -2,9 +2,9 @@
 
 use super::{
     Worked,
+    frontier::{Frontier, Gap},
     job::{Lead, StagedTurn, Turns},
     merge::StagedMerge,
-    outlook::{Gap, Outlook},
     retry::StagedRetry,
     stretch::{Converted, Stretch},
     table::{Table, Terms},
@@ -16,8 +16,9 @@ use crate::{
     migration::unit::{Unit, Units, stored},
     records,
     registers::Filing,
-    weight,
+    room_to_migrate, weight,
 };
+use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::{Excerpt, Range, Seal, Spool, Store, Tree};
 use stepwise_types::{Height, Phase};
@@ -28,15 +29,19 @@ const PIECE_BYTES: u64 = 8 << 20;
 /// A piece weighs at most this many steps.
 const PIECE_STEPS: u64 = 4;
 
-/// It stages at most what this many of the heaviest blocks would take. One is being adopted while one is reported.
-const LOOKAHEAD_BLOCKS: u64 = 3;
+/// Under a ceiling it stages what this many blocks may take. More would only have to be kept level.
+const CEILING_BLOCKS: u64 = 3;
 
-/// Staged work takes at most this part of the ledger's size on disk, unless that is under the least.
+/// Staged work may always take this part of the ledger's size on disk, or the least. Beyond that it takes half of the room
+/// that the migration does not need.
 const LOOKAHEAD_PART: u64 = 5;
 const LEAST_LOOKAHEAD_BYTES: u64 = 2 << 30;
 
-/// The cells of staged units wait in memory, up to this much.
-const LOOKAHEAD_CELL_BYTES: u64 = 256 << 20;
+/// The sums, the corrections and the cells of staged units wait in memory, up to this much.
+const MEMORY_BYTES: u64 = 256 << 20;
+
+/// So many stretches are brought level side by side.
+const REFRESHED_AT_ONCE: usize = 8;
 
 /// It leaves this much of the device to the commits.
 const RESERVE_BYTES: u64 = 512 << 20;
@@ -171,15 +176,20 @@ impl Piece<'_> {
     /// removed. It starts with the last, since the next block is already at the first.
     fn refresh(&mut self) -> Result<bool, Fault> {
         while self.work.stale > 0 && self.weight < self.units.step_weight {
-            (self.units.give_way)();
-            self.work.stale -= 1;
-            let (index, stretches) = (self.work.stale, &mut self.work.table.stretches);
-            let (stretch, before) = (Stretch::clone(&stretches[index]), stretches[index].redone());
-            let fresh = stretch.rebased(self.units, &self.base)?;
-            self.weight += fresh.as_ref().map_or(0, |it| it.redone() - before) * weight::RANDOM_WRITE;
-            match fresh.filter(|it| it.redone() <= it.sums().visited / REDONE_PART + FEW_REDONE) {
-                Some(fresh) => stretches[index] = Arc::new(fresh),
-                None => stretches.truncate(index),
+            let (end, stretches) = (self.work.stale, &mut self.work.table.stretches);
+            self.work.stale = end.saturating_sub(REFRESHED_AT_ONCE);
+            let fresh = stretches[self.work.stale..end].par_iter().map(|stretch| {
+                (self.units.give_way)();
+                Stretch::clone(stretch).rebased(self.units, &self.base)
+            });
+            let fresh = fresh.collect::<Result<Vec<_>, Fault>>()?;
+            for (index, fresh) in (self.work.stale..end).zip(fresh).rev() {
+                let redone = fresh.as_ref().map_or(0, |it| it.redone() - stretches[index].redone());
+                self.weight += redone * weight::RANDOM_WRITE;
+                match fresh.filter(|it| it.redone() <= it.sums().visited / REDONE_PART + FEW_REDONE) {
+                    Some(fresh) => stretches[index] = Arc::new(fresh),
+                    None => stretches.truncate(index),
+                }
             }
         }
         self.work.is_published = false;
@@ -192,18 +202,18 @@ impl Piece<'_> {
         let most_weight = u64::from(self.work.piece_steps).clamp(1, PIECE_STEPS) * self.units.step_weight;
         let (mut is_idle, mut urgent) = (true, None);
         while self.weight < most_weight / 2 && self.bytes < PIECE_BYTES / 2 {
-            let outlook = Outlook::of(&self.work.table, state.tree(), migration, self.units, u32::MAX)?;
+            let frontier = Frontier::of(&self.work.table, state.tree(), migration, self.units, u64::MAX)?;
+            let steps = frontier.steps(migration, self.units.step_weight);
             // A block may be waiting for the first step, or for the last that are owed. So those are published at once.
             if is_idle && self.work.is_awaited {
-                let is_near =
-                    |due: &u32| (1..=PIECE_STEPS).contains(&due.saturating_sub(outlook.steps).into());
+                let is_near = |due: &u32| (1..=PIECE_STEPS).contains(&due.saturating_sub(steps).into());
                 urgent = [1, self.work.owed].into_iter().find(is_near);
             }
-            if urgent.is_some_and(|due| outlook.steps >= due) {
+            if urgent.is_some_and(|due| steps >= due) {
                 break;
             }
-            let has_room = self.has_room(state, migration, &outlook)?;
-            let gap = match outlook.gap {
+            let has_room = self.has_room(state, migration, &frontier)?;
+            let gap = match frontier.gap {
                 gap @ Some(Gap::Turn { .. }) => gap,
                 gap @ Some(_) if self.work.is_awaited => gap,
                 gap => self.gap_in_giants(state)?.or(gap),
@@ -242,19 +252,23 @@ impl Piece<'_> {
         self.work.giants.iter().map(gap).find_map(Result::transpose).transpose()
     }
 
-    fn has_room(&self, state: &State, migration: &Migration, ahead: &Outlook) -> Result<bool, Fault> {
-        let most_bytes = lookahead_bytes(&self.base);
-        let most_steps = LOOKAHEAD_BLOCKS * u64::from(state.most_steps()?);
-        let ceiling = migration.ceiling.items.filter(|_| !migration.is_overdue(state.height() + 1));
-        let is_short = u64::from(ahead.steps) < most_steps
-                && ceiling.is_none_or(|most| ahead.visited < most.saturating_mul(LOOKAHEAD_BLOCKS))
-                && ahead.bytes < most_bytes && self.work.table.cell_bytes() < LOOKAHEAD_CELL_BYTES
-                // An account in demand goes before work that is staged already.
-                && self.work.table.bytes() < 2 * most_bytes;
-        // The count of steps is an estimate. The next block needs the disk for the owed ones anyway.
-        let (steps, owed) = (u64::from(ahead.steps), u64::from(self.work.owed));
-        let is_needed = steps < if self.work.block_waits { owed * 9 / 8 + PIECE_STEPS } else { owed };
-        Ok(is_needed || is_short && self.work.spool.free_bytes()? > RESERVE_BYTES)
+    /// It rests only for lack of disk or memory, or far ahead of a ceiling.
+    fn has_room(&self, state: &State, migration: &Migration, ahead: &Frontier) -> Result<bool, Fault> {
+        let (table, steps) = (&self.work.table, u64::from(ahead.steps(migration, self.units.step_weight)));
+        // Calls lighten staged steps. The next block needs the disk for the owed ones anyway.
+        let owed = u64::from(self.work.owed);
+        if steps < if self.work.block_waits { owed * 9 / 8 + PIECE_STEPS } else { owed } {
+            return Ok(true);
+        }
+        let items = migration.ceiling.items.filter(|_| !migration.is_overdue(state.height() + 1));
+        let is_wanted = migration.ceiling.steps.is_none_or(|most| steps < u64::from(most) * CEILING_BLOCKS)
+            && items.is_none_or(|most| ahead.visited < most.saturating_mul(CEILING_BLOCKS));
+        let (free, least) = (self.work.spool.free_bytes()?, lookahead_bytes(&self.base));
+        // An account in demand goes before work that is staged already.
+        let is_small = ahead.bytes < least && table.bytes() < 2 * least;
+        let reserve = if is_small { 0 } else { room_to_migrate(ledger_bytes(&self.base)) + table.bytes() };
+        let has_memory = table.memory() < MEMORY_BYTES || matches!(ahead.gap, Some(Gap::Turn { .. }));
+        Ok(is_wanted && has_memory && free > RESERVE_BYTES + reserve)
     }
 
     fn stretch(&mut self, range: Range, from: &[u8], most_weight: u64) -> Result<(), Fault> {

@@ -1,0 +1,194 @@
+//! Goes through staged work in the order in which the coming blocks need it, up to the first gap.
+
+use super::{job::StagedTurn, table::Table};
+use crate::{
+    Cursor, Fault, Migration, Unfolded, item::account_key, migration::fold::Bookmark, migration::unit::Units,
+    records, registers::Filing,
+};
+use std::{collections::BTreeMap, sync::Arc};
+use stepwise_state::{Range, Tree};
+use stepwise_types::{Leg, Phase, Position};
+
+/// How far the work after one state is staged.
+pub(super) struct Frontier {
+    /// What that weighs, as of the stager's last look at the blocks.
+    pub weight: u64,
+    /// The units that it visits.
+    pub visited: u64,
+    pub bytes: u64,
+    /// `None` if all is staged that the rules let blocks do.
+    pub gap: Option<Gap>,
+    /// The sweep's state there. The open jobs are listed by their accounts' keys.
+    retry: Option<Vec<u8>>,
+    cursor: Cursor,
+    jobs: BTreeMap<Vec<u8>, Bookmark>,
+}
+
+/// The first work that is not staged.
+pub(super) enum Gap {
+    /// A turn of the account with this key, after these staged ones.
+    Turn {
+        key: Vec<u8>,
+        staged: Vec<Arc<StagedTurn>>,
+        from: Bookmark,
+    },
+    Stretch(Cursor),
+    /// The retry of the parked unit with this key.
+    Retry(Range, Vec<u8>),
+    /// A step of the merge of runs.
+    Merge(Filing),
+}
+
+impl Gap {
+    /// The first turn that is not staged of a job at this bookmark, if there is one.
+    pub fn in_job(table: &Table, key: &[u8], bookmark: Bookmark) -> Option<Self> {
+        let staged = table.turns(key, &bookmark).to_vec();
+        let from = staged.last().map_or(Some(&bookmark), |last| last.next())?.clone();
+        Some(Self::Turn { key: key.to_vec(), staged, from })
+    }
+}
+
+impl Frontier {
+    /// Looks ahead of the state that has this tree and migration. It may end after `enough` weight, as at a gap.
+    pub fn of(
+        table: &Table,
+        tree: &Tree,
+        migration: &Migration,
+        units: Units<'_>,
+        enough: u64,
+    ) -> Result<Self, Fault> {
+        let (retry, cursor) = (migration.retry.clone(), migration.cursor.clone());
+        let mut frontier =
+            Self { weight: 0, visited: 0, bytes: 0, gap: None, retry, cursor, jobs: BTreeMap::new() };
+        frontier.gap = frontier.up_to_gap(table, tree, migration, units, enough)?;
+        Ok(frontier)
+    }
+
+    /// Where it lies.
+    pub fn position(&self, tree: &Tree, migration: &Migration, units: Units<'_>) -> Result<Position, Fault> {
+        // The runs of a register are known only once blocks have stored them.
+        let is_last = migration.is_filing() || units.conversion.plan().built.is_empty();
+        Ok(match &self.gap {
+            Some(Gap::Merge(filing)) => migration.on_leg(Leg::Merging, filing.waiting),
+            None if migration.progress.phase == Phase::Migrating && is_last => migration.on_leg(Leg::Done, 0),
+            _ if migration.is_filing() => migration.in_filing(tree),
+            _ => {
+                let left = self.jobs.iter().map(|(key, bookmark)| migration.left_of_job(tree, key, bookmark));
+                migration.at_item(self.retry.as_deref(), &self.cursor, left.sum::<Result<_, _>>()?)
+            }
+        })
+    }
+
+    /// Its weight in steps. A ceiling on items ends a step too, and so does the end of all work.
+    pub fn steps(&self, migration: &Migration, step_weight: u64) -> u32 {
+        let by_weight = (self.weight / step_weight).max(u64::from(self.gap.is_none() && self.weight > 0));
+        let by_items = migration.ceiling.items.and_then(|most| self.visited.checked_div(most));
+        by_weight.max(by_items.unwrap_or(0)).try_into().unwrap_or(u32::MAX)
+    }
+
+    fn up_to_gap(
+        &mut self,
+        table: &Table,
+        tree: &Tree,
+        migration: &Migration,
+        units: Units<'_>,
+        enough: u64,
+    ) -> Result<Option<Gap>, Fault> {
+        let mut order =
+            Vec::from_iter(migration.jobs.all().iter().map(|job| account_key(&job.account).0.to_vec()));
+        for key in &order {
+            self.jobs.insert(key.clone(), records::bookmark(tree, key)?);
+        }
+        let demanded = migration.jobs.demanded().len();
+        for record in migration.retry.iter().flat_map(|from| records::parked(tree, from)) {
+            let (key, parked) = record?;
+            let Some(staged) = table.retries.get(&key).filter(|_| self.weight < enough) else {
+                self.retry = self.retry.take().map(|from| if self.visited > 0 { key.clone() } else { from });
+                return Ok(Some(Gap::Retry(parked.range(), key)));
+            };
+            self.visited += 1;
+            self.weight += units.retry_weight(staged.weight);
+            if staged.is_large() {
+                self.jobs.insert(key.clone(), Bookmark::default());
+                order.insert(demanded, key);
+            }
+        }
+        self.retry = None;
+        let (demanded, others) = order.split_at(demanded);
+        let ranks = <[_; 2]>::from(demanded.split_at(migration.jobs.urged().len()));
+        if let gap @ Some(_) = ranks.into_iter().find_map(|rank| self.take_turns(table, rank, units)) {
+            return Ok(gap);
+        }
+        if migration.progress.phase != Phase::Migrating {
+            return Ok(None);
+        }
+        if let gap @ Some(_) = others.chunks(1).find_map(|job| self.take_turns(table, job, units)) {
+            return Ok(gap);
+        }
+
+        if let Some(filing) = migration.merging(units.step_weight) {
+            let staged = table.merges_from(filing);
+            self.weight += staged.iter().map(|merge| merge.filed.weight.min(units.step_weight)).sum::<u64>();
+            self.bytes += staged.iter().map(|merge| merge.bytes).sum::<u64>();
+            let next = staged.last().map_or(filing, |last| &last.to);
+            return Ok((next.waiting > 0).then(|| Gap::Merge(next.clone())));
+        }
+        let Some((range, from)) = migration.cursor.position() else { return Ok(None) };
+        for (index, stretch) in table.stretches_from(range, from).iter().enumerate() {
+            if self.weight >= enough {
+                break;
+            }
+            let (mut group, from) = if index == 0 { (stretch.group_of(from), from) } else { (0, &[][..]) };
+            self.bytes += stretch.bytes;
+            let large = stretch.left.iter().filter(|left| left.why == Unfolded::Large).map(|left| &left.key);
+            for key in large.filter(|key| &key[..] >= from) {
+                if !order.contains(key) && !records::is_parked(tree, key)? && is_old(tree, migration, key)? {
+                    let passed = std::mem::replace(&mut group, stretch.group_of(key) + 1)..group;
+                    self.add(stretch.sums_of(passed));
+                    self.cursor = units.unit().cursor_past(key);
+                    self.jobs.insert(key.clone(), Bookmark::default());
+                    if let gap @ Some(_) = self.take_turns(table, std::slice::from_ref(key), units) {
+                        return Ok(gap);
+                    }
+                }
+            }
+            self.add(stretch.sums_of(group..stretch.groups.len()));
+            self.cursor = units.unit().cursor_after(stretch.range, stretch.until.clone());
+        }
+        Ok((self.cursor != Cursor::End).then(|| Gap::Stretch(self.cursor.clone())))
+    }
+
+    fn add(&mut self, sums: crate::migration::unit::Sums) {
+        (self.weight, self.visited) = (self.weight + sums.weight, self.visited + sums.visited);
+    }
+
+    /// Lets the jobs with these keys take turns until all have ended.
+    fn take_turns(&mut self, table: &Table, keys: &[Vec<u8>], units: Units<'_>) -> Option<Gap> {
+        let mut jobs = Vec::from_iter(keys.iter().map(|key| (key, table.turns(key, &self.jobs[key]))));
+        for round in 0.. {
+            for (key, staged) in &jobs {
+                let Some(turn) = staged.get(round) else {
+                    let from = self.jobs[*key].clone();
+                    return Some(Gap::Turn { key: key.to_vec(), staged: staged.to_vec(), from });
+                };
+                self.bytes += turn.bytes;
+                self.weight += turn.weight.min(units.step_weight);
+                match turn.next() {
+                    Some(next) => self.jobs.insert(key.to_vec(), next.clone()),
+                    None => self.jobs.remove(*key),
+                };
+            }
+            jobs.retain(|(key, _)| self.jobs.contains_key(*key));
+            if jobs.is_empty() {
+                break;
+            }
+        }
+        None
+    }
+}
+
+/// A stretch learns only at its next refresh that a job has converted one of its large accounts.
+fn is_old(tree: &Tree, migration: &Migration, key: &[u8]) -> Result<bool, Fault> {
+    let Some(value) = tree.get(Range::Headers, key)? else { return Ok(false) };
+    Ok(crate::item::Item::parse(Range::Headers, key, &value)?.layout == migration.from)
+}

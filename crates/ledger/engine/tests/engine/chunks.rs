@@ -1,0 +1,181 @@
+//! A chunk ends where its block says, and nowhere that the rules forbid.
+
+use stepwise_engine::{ApplyError, Cursor, Draft, Stager, Worked, item::account_key};
+use stepwise_fixtures::ledger::*;
+use stepwise_types::{
+    Block, Leg, Params, Phase, Position, Protocol,
+    governance::{Action, Ceiling, Message},
+};
+
+fn at_h(runtime: &str, accounts: &[Account]) -> Chain {
+    let mut chain = if runtime == "marrow-v3" { Chain::on_v2(accounts) } else { Chain::new(accounts) };
+    chain.prepare(runtime);
+    chain.block(0, &[]);
+    chain
+}
+
+fn start(chain: &Chain) -> Position {
+    chain.state.position().unwrap().unwrap()
+}
+
+fn block_of(draft: &Draft) -> Block {
+    draft.propose(draft.steps(), 0, Vec::new(), Vec::new(), &|| true).unwrap().block
+}
+
+fn block_to(chain: &Chain, end: &Position) -> Block {
+    let mut draft = chain.state.draft().unwrap();
+    draft.sweep_to(end, u32::MAX).unwrap();
+    block_of(&draft)
+}
+
+fn refusal(chain: &Chain, messages: Vec<Message>) -> String {
+    let mut block = chain.propose(0, Vec::new(), Vec::new()).block;
+    block.body.governance = messages;
+    match chain.state.draft().unwrap().apply(&block) {
+        Err(ApplyError::Invalid(reason)) => reason,
+        other => panic!("expected an invalid block, got {:?}", other.err()),
+    }
+}
+
+#[test]
+fn a_chunk_converts_exactly_the_accounts_below_its_key() {
+    for runtime in ["marrow-v2", "marrow-v3"] {
+        let mut chain = at_h(runtime, &accounts(900, 0));
+        let end = Position { key: vec![0x60; 32], ..start(&chain) };
+        let block = block_to(&chain, &end);
+        assert_eq!(block.chunk_end(), Some(&end));
+        chain.finalize(block);
+        let below = (0..900).filter(|index| account_key(&format!("a{index}")).0[..] < end.key[..]).count();
+        let migration = chain.state.system().open_migration().unwrap();
+        assert_eq!((migration.progress.swept, chain.old_items()), (below as u64, 900 - below as u64));
+        assert_eq!((&migration.cursor, start(&chain)), (&Cursor::Headers(end.key.clone()), end));
+    }
+}
+
+#[test]
+fn no_block_ends_past_a_ceiling_in_a_pause_behind_the_cursor_or_inside_an_account() {
+    let mut chain = at_h("marrow-v3", &accounts(900, 0));
+    chain.block(1, &[]);
+    let at = |key: Vec<u8>| Message::Sweep(Position { key, ..start(&chain) });
+    let (far, here) = (at(vec![0xc0; 32]), Message::Sweep(start(&chain)));
+    let later = Message::Sweep(Position { converters: 2, ..start(&chain) });
+    for end in
+        [at(vec![0; 32]), here, at(vec![0xc0; 40]), at(vec![0xc0]), later, Message::Sweep(Position::HIGHEST)]
+    {
+        assert_eq!(refusal(&chain, vec![end]), "its sweep cannot end where it says");
+    }
+    assert!(refusal(&chain, vec![far.clone(), far.clone()]).contains("only a block's last message"));
+    assert!(chain.state.check_message(&far).unwrap().is_err());
+    let ceilings =
+        [(Some(2), None), (None, Some(100))].map(|(steps, items)| Action::Pace(Ceiling { steps, items }));
+    for brake in ceilings.into_iter().chain([Action::Pause]) {
+        assert_eq!(chain.decide(brake), None);
+        assert_eq!(refusal(&chain, vec![far.clone()]), "its sweep cannot end where it says");
+    }
+}
+
+#[test]
+fn no_block_names_an_end_before_protocol_6() {
+    let mut chain = Chain::on_protocol(5, &accounts(900, 0));
+    chain.prepare("marrow-v2");
+    let end = Position { key: vec![0x60; 32], ..start(&chain) };
+    assert_eq!(refusal(&chain, vec![Message::Sweep(end.clone())]), "its sweep cannot end where it says");
+    let block = block_to(&chain, &end);
+    assert!(block.header.sweep_steps > 1 && block.body.governance.is_empty());
+    chain.finalize(block);
+    assert!(start(&chain) <= end);
+    chain.block(1, &[]);
+    assert!(start(&chain) > end);
+}
+
+#[test]
+fn adoption_takes_half_of_a_block_at_most_and_a_flood_leaves_it_a_quarter() {
+    let params = Params { step_weight: 20_000, block_weight: 1_000_000, ..*Chain::new(&[]).state.params() };
+    let mut chain = Chain::with_params(&accounts(25_000, 0), params);
+    chain.prepare("marrow-v2");
+    let mut draft = chain.state.draft().unwrap();
+    draft.sweep_to(&Position::HIGHEST, u32::MAX).unwrap();
+    let [calm, flooded] = [0, 200].map(|calls| {
+        let calls = (0..calls).map(|index| chain.sign(&transfer(&format!("a{index}"), "a1", 1))).collect();
+        let proposal = draft.propose(draft.steps(), 0, Vec::new(), calls, &|| true).unwrap();
+        chain.state.draft().unwrap().apply(&proposal.block).unwrap();
+        let adoption = proposal.applied.adoption_weight;
+        let whole = adoption + proposal.block.header.weight - proposal.applied.sweep_weight;
+        assert!(whole <= params.block_weight);
+        [adoption, whole].map(|weight| (weight + 125_000) / 250_000)
+    });
+    assert_eq!((calm, flooded), ([2, 2], [1, 4]));
+    let beyond = Position { leg: Leg::Passed, key: Vec::new(), ..start(&chain) };
+    assert_eq!(refusal(&chain, vec![Message::Sweep(beyond)]), "its sweep cannot end where it says");
+}
+
+#[test]
+fn blocks_that_keep_to_a_report_convert_nothing_and_never_wait_under_any_protocol() {
+    for (runtime, protocol) in [("marrow-v2", 5), ("marrow-v3", 5), ("marrow-v2", 6), ("marrow-v3", 6)] {
+        let params =
+            Params { protocol: Protocol::numbered(protocol).unwrap(), ..*Chain::new(&[]).state.params() };
+        let ledger = [accounts(1500, 700), vec![("large".to_owned(), 100, vec![1; 120])]].concat();
+        let mut chain = Chain::with_params(&ledger, params);
+        if runtime == "marrow-v3" {
+            chain.prepare("marrow-v2");
+            chain.sweep();
+        }
+        chain.prepare(runtime);
+        let (stager, mut heights) = (Stager::new(chain.store.clone()), 0..200);
+        while let Some(report) = stager.reach(&chain.state) {
+            let height = heights.next().expect("the migration ends");
+            assert!(report >= start(&chain));
+            // The report is two blocks old by the time that a block uses it.
+            let payer = format!("a{}", 1 + height * 7);
+            chain.block(0, &[transfer(&payer, "a1", 1), place_hold(&payer, 9, 1)]);
+            let (block, mut voter) =
+                (block_to(&chain, &report), chain.state.draft().unwrap().adopting(&stager));
+            assert!(protocol < 6 || voter.follow(&block, true).unwrap());
+            let applied = voter.apply(&block).unwrap();
+            assert_eq!(voter.unstaged_weight(), 0, "{runtime} under {protocol}");
+            chain.store.commit(applied.state.tree(), &[]).unwrap();
+            chain.history.push((block, applied.receipts, std::mem::replace(&mut chain.state, applied.state)));
+            (0..4).find(|_| stager.work(&chain.state, &|| ()).unwrap() == Worked::Idle);
+        }
+        assert_eq!(
+            (chain.phase(), chain.offline_root()),
+            (Phase::Finished, chain.state.header().ledger_root)
+        );
+    }
+}
+
+#[test]
+fn a_voter_waits_for_its_stager_and_then_only_adopts() {
+    let chain = at_h("marrow-v2", &accounts(3000, 500));
+    let (block, stager) = (block_to(&chain, &Position::HIGHEST), Stager::new(chain.store.clone()));
+    let mut draft = chain.state.draft().unwrap().adopting(&stager);
+    let waits = (0..).take_while(|_| {
+        let is_ready = draft.follow(&block, true).unwrap();
+        assert!(is_ready || draft.steps() == 0);
+        stager.work(&chain.state, &|| ()).map(|_| !is_ready).unwrap()
+    });
+    assert!(waits.take(500).count() > 3);
+    assert_eq!(draft.apply(&block).unwrap().state.header().migration.phase, Phase::Finished);
+    assert_eq!(draft.unstaged_weight(), 0);
+}
+
+#[test]
+fn the_schedule_starts_ten_blocks_after_h_keeps_credit_and_stands_still_in_a_pause() {
+    let mut chain = at_h("marrow-v2", &accounts(3000, 0));
+    let h = chain.state.height();
+    assert_eq!(chain.decide(Action::Pace(Ceiling { steps: Some(2), items: None })), None);
+    chain.block(2, &[]);
+    let mut owed = Vec::new();
+    for height in [h + 9, h + 10, h + 11, h + 12, h + 40] {
+        chain.idle_until(height);
+        owed.push(chain.state.scheduled_steps());
+    }
+    assert_eq!(owed, [0, 2, 4, 6, 22]);
+    chain.restart();
+    assert_eq!(chain.state.scheduled_steps(), 22);
+    assert_eq!(chain.decide(Action::Pause), None);
+    chain.idle_until(h + 50);
+    assert_eq!(chain.state.scheduled_steps(), 0);
+    assert_eq!(chain.decide(Action::Resume), None);
+    assert_eq!(chain.state.scheduled_steps(), 2);
+}
