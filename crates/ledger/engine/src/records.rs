@@ -40,6 +40,7 @@ const DECISION: &[u8] = b"decision/";
 const PARKED: &[u8] = b"parked/";
 const JOBS: &[u8] = b"jobs-v1";
 const URGED: &[u8] = b"jobs-urged";
+const NEWEST_FIRST: &[u8] = b"jobs-newest-first";
 const FILING: &[u8] = b"filing";
 const BEHIND: &[u8] = b"behind-schedule";
 const BOOKMARK: &[u8] = b"bookmark-v1/";
@@ -137,6 +138,7 @@ impl Changes {
         self.unless_default(BEHIND, &system.open_migration().map_or(0, |migration| migration.behind));
         let jobs = system.open_migration().map(|migration| &migration.jobs);
         self.unless_default(URGED, &jobs.map_or(0, |jobs| jobs.urged));
+        self.unless_default(NEWEST_FIRST, &jobs.is_some_and(|jobs| jobs.is_newest_first));
         self.0.insert(JOBS.to_vec(), jobs.filter(|jobs| !jobs.all().is_empty()).map(encode));
         Ok(())
     }
@@ -301,6 +303,7 @@ pub(crate) fn system(tree: &Tree, genesis: &Genesis) -> Result<System, Fault> {
         migration.filing = record(tree, FILING)?;
         migration.behind = record(tree, BEHIND)?.unwrap_or_default();
         migration.jobs.urged = record(tree, URGED)?.unwrap_or_default();
+        migration.jobs.is_newest_first = record(tree, NEWEST_FIRST)?.unwrap_or_default();
     }
     system.ballots.subjects = record(tree, SUBJECTS)?.flatten();
     system.keyring = keyring(tree)?;

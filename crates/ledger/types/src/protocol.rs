@@ -132,6 +132,8 @@ pub struct Rules {
     pub changes_capacity: bool,
     /// A block names the position at which its sweep ends, and adopting that takes from the block weight.
     pub ends_chunks_at_keys: bool,
+    /// Of the large accounts that only queries wait for, the first and the last that was asked for take turns, and not all.
+    pub alternates_demands: bool,
 }
 
 impl Rules {
@@ -207,6 +209,7 @@ const PROTOCOL_1: Rules = Rules {
     attests_terms: false,
     changes_capacity: false,
     ends_chunks_at_keys: false,
+    alternates_demands: false,
 };
 
 /// Released with 0.5.0.
@@ -301,6 +304,7 @@ const PROTOCOL_6: Rules = Rules {
     attests_terms: true,
     changes_capacity: true,
     ends_chunks_at_keys: true,
+    alternates_demands: true,
     allowance_quarters: 64,
     fold_allowance_quarters: 64,
     ..PROTOCOL_5

@@ -1,6 +1,6 @@
 //! Times the blocks of an upgrade on one engine, each with the same number of standard calls.
 //!
-//! Signatures, the network and consensus are left out, and commits are synced. Equal steps must print
+//! Signatures, the network and consensus are left out. As on a node, a checkpoint follows the block. Equal steps must print
 //! equal header hashes, in every mode and every build.
 
 use clap::{Parser, ValueEnum};
@@ -220,8 +220,9 @@ impl Bench {
         let applied = draft.propose(draft.steps(), 0, Vec::new(), calls, &|| true)?.applied;
         drop(draft);
         let execution = lap();
-        self.store.commit(applied.state.tree(), &[])?;
+        self.store.commit_unsynced(applied.state.tree(), &[])?;
         let (commit, after_block, header) = (lap(), processor_seconds()?, applied.state.header());
+        self.store.checkpoint()?;
         self.stage(&applied.state, start)?;
         self.tail = execution + commit;
         self.spent[0] += processor_seconds()? - after_block;

@@ -406,15 +406,11 @@ impl Sweep<'_> {
 
         let mut changes = Changes::default();
         changes.bookmark(&key, None);
-        let is_urged = stage.migration().jobs.is_urged(&job.account);
-        stage.migration().jobs.remove(&job.account);
+        let rules = stage.system.rules();
+        stage.migration().jobs.end_turn(matches!(turn.end, End::Unfinished(_)), rules);
         stage.left_of_jobs.remove(&key);
         match turn.end {
-            End::Unfinished(bookmark) => {
-                changes.bookmark(&key, Some(&bookmark));
-                let jobs = &mut stage.migration().jobs;
-                if is_urged { jobs.urge(&job.account) } else { jobs.add(job) }
-            }
+            End::Unfinished(bookmark) => changes.bookmark(&key, Some(&bookmark)),
             End::Converted if job.is_demanded => {
                 stage.migration().count(items, Count::Remaining, Count::OnAccess)?
             }

@@ -424,8 +424,7 @@ fn accounts_in_a_run_weigh_what_they_would_alone() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: known27-demands-delay-payment")]
-fn known_issue_unsigned_demands_do_not_delay_a_query() {
+fn unsigned_demands_do_not_delay_a_query() {
     let [alone, beside] = [0, MAX_DEMANDED - 1].map(|others| {
         let mut chain = before("marrow-v3", &[accounts(1, 200), large_accounts(others, 200)].concat());
         chain.block(0, &[]);
@@ -433,6 +432,33 @@ fn known_issue_unsigned_demands_do_not_delay_a_query() {
         chain.govern(vec![demand("a0")]);
         (1..).find(|_| chain.block(4, &[]).is_empty() && read(&chain, "a0").is_ok()).unwrap()
     });
+    assert!(beside <= 2 * alone, "{beside} blocks, not {alone}");
+}
+
+/// The blocks that a query waits, if so many other large accounts are demanded before its own, and so many after.
+fn wait_among_demands(earlier: usize, later: usize) -> u64 {
+    let mut chain = before("marrow-v3", &[accounts(1, 200), large_accounts(earlier + later, 200)].concat());
+    let others = |indexes: std::ops::Range<usize>| {
+        Vec::from_iter(indexes.map(|index| demand(&format!("large{index}"))))
+    };
+    chain.block(0, &[]);
+    chain.govern([others(0..earlier), vec![demand("a0")]].concat());
+    chain.block(1, &[]);
+    chain.restart();
+    chain.govern(others(earlier..earlier + later));
+    (1..).find(|_| chain.block(4, &[]).is_empty() && read(&chain, "a0").is_ok()).unwrap()
+}
+
+#[test]
+fn later_demands_do_not_delay_a_query_either() {
+    let (alone, beside) = (wait_among_demands(0, 0), wait_among_demands(0, MAX_DEMANDED - 1));
+    assert!(beside <= 2 * alone, "{beside} blocks, not {alone}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: known27-demands-delay-payment")]
+fn known_issue_demands_before_and_after_a_query_do_not_delay_it() {
+    let (alone, beside) = (wait_among_demands(0, 0), wait_among_demands(8, 8));
     assert!(beside <= 2 * alone, "known issue: known27-demands-delay-payment: {beside} blocks, not {alone}");
 }
 

@@ -7,7 +7,7 @@ use crate::{
     ledger::Stored,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use stepwise_types::governance::Message;
+use stepwise_types::{Rules, governance::Message};
 
 /// The most accounts that can be in demand at once, and again that can be urged.
 pub const MAX_DEMANDED: usize = 64;
@@ -25,12 +25,18 @@ pub struct Job {
 }
 
 /// The jobs in the order of their next turns. The urged take turns first, and then the others in demand.
+///
+/// Anyone can demand an account. From protocol 6 on the oldest and the newest demand have every other turn, so demands that
+/// all come before a query's, or all after, double its wait at most.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Jobs {
     all: Vec<Job>,
     /// How many are urged. It has a record of its own.
     #[borsh(skip)]
     pub(crate) urged: u32,
+    /// Whether the other demands are listed from the newest to the oldest. So has this.
+    #[borsh(skip)]
+    pub(crate) is_newest_first: bool,
 }
 
 impl Jobs {
@@ -57,7 +63,25 @@ impl Jobs {
     /// Gives a job the next turn after those in demand, in place of any other for its account.
     pub(crate) fn add(&mut self, job: Job) {
         self.remove(&job.account);
-        self.all.insert(self.demanded().len(), job);
+        let is_first = job.is_demanded && self.is_newest_first;
+        self.all.insert(if is_first { self.urged as usize } else { self.demanded().len() }, job);
+    }
+
+    /// Ends the turn of the first job, which has another if it `goes_on`.
+    pub(crate) fn end_turn(&mut self, goes_on: bool, rules: &Rules) {
+        let (job, is_urged) = (self.all[0].clone(), self.urged > 0);
+        let alternates = rules.alternates_demands && job.is_demanded && !is_urged;
+        match goes_on {
+            false => self.remove(&job.account),
+            true if is_urged => self.urge(&job.account),
+            true if alternates => {}
+            true => self.add(job),
+        }
+        if alternates {
+            let demanded = self.demanded().len();
+            self.all[..demanded].reverse();
+            self.is_newest_first = !self.is_newest_first && demanded > 0;
+        }
     }
 
     /// Gives an account the next turn after the urged ones, and counts it among them.
@@ -67,11 +91,11 @@ impl Jobs {
         self.urged += 1;
     }
 
-    pub(crate) fn is_urged(&self, account: &str) -> bool {
+    fn is_urged(&self, account: &str) -> bool {
         self.urged().iter().any(|job| job.account == account)
     }
 
-    pub(crate) fn remove(&mut self, account: &str) {
+    fn remove(&mut self, account: &str) {
         self.urged -= u32::from(self.is_urged(account));
         self.all.retain(|job| job.account != account);
     }

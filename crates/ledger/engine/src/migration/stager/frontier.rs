@@ -2,12 +2,16 @@
 
 use super::{job::StagedTurn, table::Table};
 use crate::{
-    Cursor, Fault, Migration, Unfolded, item::account_key, migration::fold::Bookmark, migration::unit::Units,
-    records, registers::Filing,
+    Cursor, Fault, Job, Jobs, Migration, Unfolded,
+    item::{Item, account_key},
+    migration::fold::Bookmark,
+    migration::unit::{Sums, Units},
+    records,
+    registers::Filing,
 };
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::{Range, Tree};
-use stepwise_types::{Leg, Phase, Position};
+use stepwise_types::{Leg, Phase, Position, Rules};
 
 /// How far the work after one state is staged.
 pub(super) struct Frontier {
@@ -53,14 +57,14 @@ impl Frontier {
     pub fn of(
         table: &Table,
         tree: &Tree,
-        migration: &Migration,
+        (migration, rules): (&Migration, &Rules),
         units: Units<'_>,
         enough: u64,
     ) -> Result<Self, Fault> {
         let (retry, cursor) = (migration.retry.clone(), migration.cursor.clone());
         let mut frontier =
             Self { weight: 0, visited: 0, bytes: 0, gap: None, retry, cursor, jobs: BTreeMap::new() };
-        frontier.gap = frontier.up_to_gap(table, tree, migration, units, enough)?;
+        frontier.gap = frontier.up_to_gap(table, tree, (migration, rules), units, enough)?;
         Ok(frontier)
     }
 
@@ -90,16 +94,14 @@ impl Frontier {
         &mut self,
         table: &Table,
         tree: &Tree,
-        migration: &Migration,
+        (migration, rules): (&Migration, &Rules),
         units: Units<'_>,
         enough: u64,
     ) -> Result<Option<Gap>, Fault> {
-        let mut order =
-            Vec::from_iter(migration.jobs.all().iter().map(|job| account_key(&job.account).0.to_vec()));
-        for key in &order {
-            self.jobs.insert(key.clone(), records::bookmark(tree, key)?);
+        let mut order = migration.jobs.clone();
+        for key in order.all().iter().map(|job| account_key(&job.account).0) {
+            self.jobs.insert(key.into(), records::bookmark(tree, &key)?);
         }
-        let demanded = migration.jobs.demanded().len();
         for record in migration.retry.iter().flat_map(|from| records::parked(tree, from)) {
             let (key, parked) = record?;
             let Some(staged) = table.retries.get(&key).filter(|_| self.weight < enough) else {
@@ -109,21 +111,18 @@ impl Frontier {
             self.visited += 1;
             self.weight += units.retry_weight(staged.weight);
             if staged.is_large() {
-                self.jobs.insert(key.clone(), Bookmark::default());
-                order.insert(demanded, key);
+                self.jobs.insert(key, Bookmark::default());
+                order.add(Job { account: parked.account, is_demanded: false });
             }
         }
         self.retry = None;
-        let (demanded, others) = order.split_at(demanded);
-        let ranks = <[_; 2]>::from(demanded.split_at(migration.jobs.urged().len()));
-        if let gap @ Some(_) = ranks.into_iter().find_map(|rank| self.take_turns(table, rank, units)) {
+        let (begun, is_running) =
+            (Vec::from_iter(self.jobs.keys().cloned()), migration.progress.phase == Phase::Migrating);
+        if let gap @ Some(_) = self.take_turns(table, order, (rules, is_running), units) {
             return Ok(gap);
         }
-        if migration.progress.phase != Phase::Migrating {
+        if !is_running {
             return Ok(None);
-        }
-        if let gap @ Some(_) = others.chunks(1).find_map(|job| self.take_turns(table, job, units)) {
-            return Ok(gap);
         }
 
         if let Some(filing) = migration.merging(units.step_weight) {
@@ -142,12 +141,12 @@ impl Frontier {
             self.bytes += stretch.bytes;
             let large = stretch.left.iter().filter(|left| left.why == Unfolded::Large).map(|left| &left.key);
             for key in large.filter(|key| &key[..] >= from) {
-                if !order.contains(key) && !records::is_parked(tree, key)? && is_old(tree, migration, key)? {
+                if !begun.contains(key) && !records::is_parked(tree, key)? && is_old(tree, migration, key)? {
                     let passed = std::mem::replace(&mut group, stretch.group_of(key) + 1)..group;
                     self.add(stretch.sums_of(passed));
                     self.cursor = units.unit().cursor_past(key);
                     self.jobs.insert(key.clone(), Bookmark::default());
-                    if let gap @ Some(_) = self.take_turns(table, std::slice::from_ref(key), units) {
+                    if let gap @ Some(_) = self.finish_job(table, key, units) {
                         return Ok(gap);
                     }
                 }
@@ -158,37 +157,54 @@ impl Frontier {
         Ok((self.cursor != Cursor::End).then(|| Gap::Stretch(self.cursor.clone())))
     }
 
-    fn add(&mut self, sums: crate::migration::unit::Sums) {
+    fn add(&mut self, sums: Sums) {
         (self.weight, self.visited) = (self.weight + sums.weight, self.visited + sums.visited);
     }
 
-    /// Lets the jobs with these keys take turns until all have ended.
-    fn take_turns(&mut self, table: &Table, keys: &[Vec<u8>], units: Units<'_>) -> Option<Gap> {
-        let mut jobs = Vec::from_iter(keys.iter().map(|key| (key, table.turns(key, &self.jobs[key]))));
-        for round in 0.. {
-            for (key, staged) in &jobs {
-                let Some(turn) = staged.get(round) else {
-                    let from = self.jobs[*key].clone();
-                    return Some(Gap::Turn { key: key.to_vec(), staged: staged.to_vec(), from });
-                };
-                self.bytes += turn.bytes;
-                self.weight += turn.weight.min(units.step_weight);
-                match turn.next() {
-                    Some(next) => self.jobs.insert(key.to_vec(), next.clone()),
-                    None => self.jobs.remove(*key),
-                };
-            }
-            jobs.retain(|(key, _)| self.jobs.contains_key(*key));
-            if jobs.is_empty() {
-                break;
-            }
+    /// Lets the open jobs take turns until all have ended, or all in demand unless the sweep runs.
+    fn take_turns(
+        &mut self,
+        table: &Table,
+        mut order: Jobs,
+        (rules, is_running): (&Rules, bool),
+        units: Units<'_>,
+    ) -> Option<Gap> {
+        let staged = self.jobs.iter().map(|(key, from)| (key.clone(), (table.turns(key, from), 0)));
+        let mut staged = BTreeMap::from_iter(staged);
+        while let Some(job) = order.all().first().filter(|job| job.is_demanded || is_running) {
+            let key = account_key(&job.account).0;
+            let (turns, taken) = staged.get_mut(&key[..]).expect("every job is listed");
+            let Some(turn) = turns.get(*taken) else { return Some(self.gap_after(&key, turns)) };
+            *taken += 1;
+            self.take_turn(&key, turn, units);
+            order.end_turn(turn.next().is_some(), rules);
         }
         None
+    }
+
+    /// Has the only open job take all its turns.
+    fn finish_job(&mut self, table: &Table, key: &[u8], units: Units<'_>) -> Option<Gap> {
+        let turns = table.turns(key, &self.jobs[key]);
+        turns.iter().for_each(|turn| self.take_turn(key, turn, units));
+        self.jobs.contains_key(key).then(|| self.gap_after(key, turns))
+    }
+
+    fn take_turn(&mut self, key: &[u8], turn: &StagedTurn, units: Units<'_>) {
+        self.bytes += turn.bytes;
+        self.weight += turn.weight.min(units.step_weight);
+        match turn.next() {
+            Some(next) => self.jobs.insert(key.to_vec(), next.clone()),
+            None => self.jobs.remove(key),
+        };
+    }
+
+    fn gap_after(&self, key: &[u8], turns: &[Arc<StagedTurn>]) -> Gap {
+        Gap::Turn { key: key.to_vec(), staged: turns.to_vec(), from: self.jobs[key].clone() }
     }
 }
 
 /// A stretch learns only at its next refresh that a job has converted one of its large accounts.
 fn is_old(tree: &Tree, migration: &Migration, key: &[u8]) -> Result<bool, Fault> {
     let Some(value) = tree.get(Range::Headers, key)? else { return Ok(false) };
-    Ok(crate::item::Item::parse(Range::Headers, key, &value)?.layout == migration.from)
+    Ok(Item::parse(Range::Headers, key, &value)?.layout == migration.from)
 }

@@ -211,7 +211,13 @@ impl Stager {
         let units =
             Units { conversion: &state.conversion_of(migration).ok()?, step_weight, give_way: &|| () };
         let table = self.table(&system, step_weight).filter(|table| table.seal().check().is_ok());
-        let frontier = Frontier::of(&table.unwrap_or_default(), state.tree(), migration, units, u64::MAX);
+        let frontier = Frontier::of(
+            &table.unwrap_or_default(),
+            state.tree(),
+            (migration, system.rules()),
+            units,
+            u64::MAX,
+        );
         frontier.ok()?.position(state.tree(), migration, units).ok()
     }
 
@@ -226,9 +232,14 @@ impl Stager {
         let table = self.table(system, units.step_weight)?;
         let migration = system.open_migration()?;
         table.seal().check().ok()?;
-        let frontier =
-            Frontier::of(&table, tree, migration, units, units.step_weight.saturating_mul(enough.into()))
-                .ok()?;
+        let frontier = Frontier::of(
+            &table,
+            tree,
+            (migration, system.rules()),
+            units,
+            units.step_weight.saturating_mul(enough.into()),
+        )
+        .ok()?;
         let is_all = frontier.gap.is_none() && migration.progress.phase == Phase::Migrating;
         Some(Staged { steps: frontier.steps(migration, units.step_weight), bytes: frontier.bytes, is_all })
     }

@@ -200,9 +200,10 @@ impl Piece<'_> {
     /// Fills the first gaps, as far as the bounds allow. Says whether it did nothing.
     fn stage(&mut self, state: &State, migration: &Migration) -> Result<bool, Fault> {
         let most_weight = u64::from(self.work.piece_steps).clamp(1, PIECE_STEPS) * self.units.step_weight;
-        let (mut is_idle, mut urgent) = (true, None);
+        let (mut is_idle, mut urgent, rules) = (true, None, state.next_system()?.rules());
         while self.weight < most_weight / 2 && self.bytes < PIECE_BYTES / 2 {
-            let frontier = Frontier::of(&self.work.table, state.tree(), migration, self.units, u64::MAX)?;
+            let frontier =
+                Frontier::of(&self.work.table, state.tree(), (migration, rules), self.units, u64::MAX)?;
             let steps = frontier.steps(migration, self.units.step_weight);
             // A block may be waiting for the first step, or for the last that are owed. So those are published at once.
             if is_idle && self.work.is_awaited {
