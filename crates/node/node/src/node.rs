@@ -346,6 +346,11 @@ impl Node {
         self.0.jobs.staging()
     }
 
+    /// The recent leader whose disk held up a fold's payments, if one did.
+    pub fn slow_disk(&self) -> Option<crate::SlowDisk> {
+        self.0.reader.slow_disk()
+    }
+
     /// What is wrong with this machine's clock, its peers' or the blocks' stamps, if anything.
     pub fn clock_trouble(&self) -> Option<String> {
         self.0.clock.trouble().map(|trouble| trouble.to_string())

@@ -7,7 +7,6 @@
 
 mod access;
 mod briefing;
-mod cgroups;
 mod checkpoints;
 mod connections;
 mod earlier;
@@ -38,7 +37,6 @@ mod voters;
 mod witness;
 
 pub use access::Tls;
-pub use cgroups::memory_room_bytes;
 pub use witness::{Desk, serve_witness};
 
 use access::{Door, Sent, Token};

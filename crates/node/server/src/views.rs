@@ -69,6 +69,10 @@ pub fn migration(app: &App, state: &State) -> api::Migration {
         }),
         limited_by: limit.as_ref().map(|it| it.by),
         limited_because: limit.map(|it| it.because),
+        payments_limited_because: app.node.slow_disk().filter(|_| migration.is_open()).map(|it| {
+            let (name, calls) = (app.names.of(&it.validator), it.calls);
+            format!("The disk limits payments: {name} could not read the old accounts of {calls} waiting calls before its block.")
+        }),
         held_by,
         held_by_name: held_by.map(|identity| app.names.of(&identity)),
         staged: staged.into_iter().take(LISTED_IN_STATUS).map(named).collect(),

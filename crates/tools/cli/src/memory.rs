@@ -1,6 +1,7 @@
 //! The memory allocator and the threads' stacks.
 
-use std::{fs, io, thread, time::Duration};
+use std::{io, thread, time::Duration};
+use stepwise_node::{available_memory_bytes, kernel_figure};
 use stepwise_state::{header_memory_bytes, limit_header_memory};
 use stepwise_vm::limits::THREAD_STACK_BYTES;
 
@@ -32,9 +33,9 @@ pub fn return_when_short() -> io::Result<()> {
     let watch = || {
         for look in 0_u64.. {
             if look.is_multiple_of(HEADER_LOOKS) {
-                room_bytes().inspect(|room| limit_header_memory(header_share(header_memory_bytes(), *room)));
+                available_memory_bytes().inspect(|room| limit_header_memory(header_share(header_memory_bytes(), *room)));
             }
-            adapt(figure("/proc/self/status", "RssAnon:").unwrap_or(0), room_bytes);
+            adapt(kernel_figure("/proc/self/status", "RssAnon:").unwrap_or(0), available_memory_bytes);
             thread::sleep(LOOK_PAUSE);
         }
     };
@@ -50,17 +51,6 @@ fn adapt(own_bytes: u64, room_bytes: impl FnOnce() -> Option<u64>) {
     set_returning(own_bytes > AMPLE_BYTES && room_bytes().is_some_and(|room| room < AMPLE_BYTES));
 }
 
-/// What the machine and the control groups would still give.
-fn room_bytes() -> Option<u64> {
-    figure("/proc/meminfo", "MemAvailable:").into_iter().chain(stepwise_server::memory_room_bytes()).min()
-}
-
-/// The bytes on one line of a kernel's table.
-fn figure(table: &str, name: &str) -> Option<u64> {
-    let kib: u64 =
-        fs::read_to_string(table).ok()?.split_once(name)?.1.split_whitespace().next()?.parse().ok()?;
-    Some(kib << 10)
-}
 
 #[allow(unsafe_code)]
 fn set_returning(returns: bool) {

@@ -8,6 +8,7 @@
 //! A *leaf* is a subtree whose items are one record: a page, or among the headers a [tile](crate::tile). The bytes of either
 //! read like one page, so nearly all that is here need not tell them apart.
 
+mod ahead;
 pub mod apply;
 pub mod branch;
 mod bulk;

@@ -112,6 +112,9 @@ pub struct Migration {
     pub limited_by: Option<LimitedBy>,
     /// The same in words.
     pub limited_because: Option<String>,
+    /// Says so if a recent leader's disk was too slow for the payments in a fold, which each read an old account.
+    #[serde(default)]
+    pub payments_limited_because: Option<String>,
     /// The validator that limits the pace. Null if none does.
     pub held_by: Option<PublicKey>,
     /// That validator's name.

@@ -1,5 +1,6 @@
 //! Runs and commits blocks. It knows nothing of consensus or the pool, and leaves [`News`] for whoever follows it.
 
+mod ahead;
 mod commit;
 mod finalize;
 mod gauge;
@@ -9,6 +10,7 @@ mod news;
 mod warm;
 mod work;
 
+pub use ahead::{Read, Reader, SlowDisk};
 pub use commit::Commits;
 pub use finalize::Finalizer;
 pub use head::{Head, Heads};

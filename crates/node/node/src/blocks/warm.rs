@@ -4,15 +4,18 @@
 //! bring them into memory.
 
 use super::jobs::Jobs;
-use crate::{chain::Chain, env::Env, life::Life};
+use crate::{chain::Chain, env::Env, life::Life, memory::available_memory_bytes};
 use parking_lot::Mutex;
-use std::{collections::BTreeSet, convert::Infallible, hint::black_box, io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, hint::black_box, io, sync::Arc, time::Duration};
 use stepwise_chain::Data;
 use stepwise_producer::Event;
 use stepwise_types::{Block, Layout};
 
-/// A larger state is not read. It would only push out of memory what payments have brought in.
+/// Of a larger state only the branches and the headers are read, even if all would fit.
 const MAX_STATE_BYTES: u64 = 6 << 30;
+
+/// Warming leaves this much of the available memory to the heap's growth and to a sweep's files.
+const SPARE_BYTES: u64 = 768 << 20;
 
 /// The record cache and a block's buffers soon take this much of the heap, or a part of a small state's size.
 const HEAP_BYTES: u64 = 512 << 20;
@@ -121,33 +124,42 @@ impl Warmth {
         if is_start {
             self.touch_heap(HEAP_BYTES).await;
         }
-        if bytes <= MAX_STATE_BYTES {
-            self.read_state().await;
-        }
+        let read_bytes = self.read_state().await;
         let took_ms = self.env.host.elapsed().saturating_sub(start).as_millis() as u64;
-        tracing::info!(took_ms, "warmed the caches");
+        tracing::info!(took_ms, read_bytes, "warmed the caches");
     }
 
     fn state_bytes(&self) -> u64 {
         self.chain.data().and_then(Data::store).map_or(0, |store| store.disk_bytes())
     }
 
-    /// Reads first what every payment needs, since a slow disk takes several blocks over the whole. A commit may
-    /// remove a file meanwhile, and a real fault is for the block that needs the file.
-    async fn read_state(&self) {
-        let Some(store) = self.chain.data().and_then(Data::store) else { return };
-        let mut read = BTreeSet::new();
-        self.read_files(store.branch_files(), &mut read).await;
-        let headers = self.in_a_pause(move || store.header_files()).await;
-        self.read_files(headers.unwrap_or_default(), &mut read).await;
-        let all = self.env.on_disk(|storage| storage.disks.state.list()).await;
-        self.read_files(all.unwrap_or_default(), &mut read).await;
+    /// The memory that warming may fill. More would only push out what it has just read, and keep the disk from other work.
+    async fn room(&self) -> u64 {
+        let available = self.env.host.blocking(available_memory_bytes).await;
+        available.unwrap_or(u64::MAX).saturating_sub(SPARE_BYTES)
     }
 
-    async fn read_files(&self, names: Vec<String>, read: &mut BTreeSet<String>) {
+    /// Reads first what every payment needs, since a slow disk takes several blocks over the whole, and the entries only
+    /// if all fit. A commit may remove a file meanwhile, and a real fault is for the block that needs the file. Gives the
+    /// bytes that it read.
+    async fn read_state(&self) -> u64 {
+        let Some(store) = self.chain.data().and_then(Data::store) else { return 0 };
+        let (room, mut read) = (self.room().await, BTreeMap::new());
+        self.read_files(store.branch_files(), room, &mut read).await;
+        let headers = self.in_a_pause(move || store.header_files()).await;
+        self.read_files(headers.unwrap_or_default(), room, &mut read).await;
+        if self.state_bytes() <= room.min(MAX_STATE_BYTES) {
+            let all = self.env.on_disk(|storage| storage.disks.state.list()).await;
+            self.read_files(all.unwrap_or_default(), room, &mut read).await;
+        }
+        read.values().sum()
+    }
+
+    async fn read_files(&self, names: Vec<String>, room: u64, read: &mut BTreeMap<String, u64>) {
         for name in names {
-            if read.insert(name.clone()) {
-                let _ = self.read_through(name).await;
+            if !read.contains_key(&name) {
+                let bytes = self.read_through(name.clone(), room - read.values().sum::<u64>()).await;
+                read.insert(name, bytes.unwrap_or(0));
             }
         }
     }
@@ -160,19 +172,20 @@ impl Warmth {
             black_box(piece)
         };
         let mut held = Vec::new();
-        for _ in 0..bytes.min(self.state_bytes() / STATE_PER_HEAP) / PIECE_BYTES {
+        let bytes = bytes.min(self.state_bytes() / STATE_PER_HEAP);
+        for _ in 0..if bytes < PIECE_BYTES { 0 } else { bytes.min(self.room().await / 2) / PIECE_BYTES } {
             held.push(self.in_a_pause(touched).await);
         }
     }
 
-    async fn read_through(&self, name: String) -> io::Result<()> {
+    async fn read_through(&self, name: String, most: u64) -> io::Result<u64> {
         let file = self.env.on_disk(move |storage| storage.disks.state.open_read_only(&name)).await?;
-        let size = file.size()?;
+        let size = file.size()?.min(most);
         for offset in (0..size).step_by(PIECE_BYTES as usize) {
             let (file, length) = (file.clone(), PIECE_BYTES.min(size - offset) as usize);
             self.in_a_pause(move || file.read_at(offset, &mut vec![0; length])).await?;
         }
-        Ok(())
+        Ok(size)
     }
 
     async fn in_a_pause<T: Send + 'static>(&self, piece: impl FnOnce() -> T + Send + 'static) -> T {

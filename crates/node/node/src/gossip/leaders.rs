@@ -1,7 +1,7 @@
 //! Sends transactions and governance messages to the coming leaders, and receives them.
 
 use crate::{
-    blocks::{Head, Heads, Jobs},
+    blocks::{Head, Heads, Jobs, Reader},
     clock::Clock,
     env::Env,
     links::decode,
@@ -32,6 +32,7 @@ pub struct Forwarder {
     pub clock: Arc<Clock>,
     pub heads: Arc<Heads>,
     pub jobs: Arc<Jobs>,
+    pub reader: Arc<Reader>,
     pub messages: Arc<Messages>,
     pub pool: Arc<Pool>,
 }
@@ -87,7 +88,8 @@ impl Forwarder {
 
     pub async fn receive_messages(&self, link: &Link) -> Infallible {
         loop {
-            let waiting = waiting(link).await;
+            let reader = self.reader.clone();
+            let waiting = waiting(link).await.filter(move |(peer, bytes)| !reader.hear(*peer, bytes.as_ref()));
             let receive =
                 |(protocols, coverages, messages): &(Arc<Protocols>, Arc<Coverages>, Arc<Messages>)| {
                     let batches = waiting

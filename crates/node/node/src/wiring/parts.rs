@@ -1,7 +1,7 @@
 //! Builds a node's parts. Each gets handles only to parts that were built before it, so they form no circle.
 
 use crate::{
-    blocks::{Commits, Finalizer, Heads, Jobs, NewsFeed, Warmth, WorkLog},
+    blocks::{Commits, Finalizer, Heads, Jobs, NewsFeed, Reader, Warmth, WorkLog},
     chain::Chain,
     clock::Clock,
     driver::{Driver, Leader, Sweeper},
@@ -34,6 +34,7 @@ pub struct Parts {
     pub clock: Arc<Clock>,
     pub work: Arc<WorkLog>,
     pub jobs: Arc<Jobs>,
+    pub reader: Arc<Reader>,
     pub messages: Arc<Messages>,
     pub pool: Arc<Pool>,
     pub keeper: Arc<Keeper>,
@@ -76,13 +77,14 @@ impl Parts {
         let commits = part!(Commits::new(env, chain, life, work, news));
         let jobs = part!(Jobs::new(env, life, heads, work, commits, news));
         let warmth = part!(Warmth::new(env, chain, life, jobs));
+        let reader = part!(Reader::new(env, voting, heads));
         let finalizer = part!(Finalizer::new(env, chain, life, commits, jobs, warmth));
 
         let messages = part!(Messages::new(chain, life, voting, protocols, heads));
         let pool = Arc::new(Pool::new(messages.clone(), news, env.host.random()));
         let keeper = part!(Keeper { env, chain, life, voting, clock, heads, jobs, messages, pool });
 
-        let leader = part!(Leader { env, chain, life, protocols, clock, heads, jobs, messages, pool });
+        let leader = part!(Leader { env, chain, life, protocols, clock, heads, jobs, reader, messages, pool });
         let epoch = None;
         let driver = part!(Driver {
             epoch,
@@ -100,7 +102,7 @@ impl Parts {
         });
         let sweeper = part!(Sweeper { env, life, clock, heads, jobs });
         let forwarder =
-            part!(Forwarder { env, voting, protocols, coverages, clock, heads, jobs, messages, pool });
+            part!(Forwarder { env, voting, protocols, coverages, clock, heads, jobs, reader, messages, pool });
         let relay = part!(Relay { env, chain, heads, messages, pool });
         let reports = part!(Reports { voting, clock, jobs });
 
@@ -150,6 +152,7 @@ impl Parts {
             clock,
             work,
             jobs,
+            reader,
             messages,
             pool,
             keeper,

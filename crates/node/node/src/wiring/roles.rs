@@ -156,6 +156,7 @@ async fn validate(
         parts.reports.receive(&links.pace),
         parts.protocols.advertise(&links.governance, *keeps_protocol),
         parts.coverages.tell(&links.governance),
+        parts.reader.run(&links.governance),
         parts.forwarder.receive_messages(&links.governance),
         parts.forwarder.receive_transactions(&links.transactions),
         parts.keeper.admit_due(),

@@ -152,6 +152,7 @@ impl Chain<'_> {
             Kind::PaymentsSlowed.because(format!("{} {own}", words::payments(self.status))).then(
                 match self.status.migration.progress.phase {
                     _ if self.status.held_calls.is_some() => "Calls that the operators hold wait until `stepwise upgrade lift`.",
+                    _ if self.status.migration.payments_limited_because.is_some() => "Give the validators' disks more reads a second. Each account is read once, so this eases as the sweep goes on.",
                     Phase::Migrating => "Slow the sweep with `stepwise upgrade pace`, or stop it with `stepwise upgrade pause`.",
                     _ => "If all validators vote, members send more than blocks hold. The `pool` in `stepwise --json status` names the busiest.",
                 },
@@ -187,8 +188,8 @@ impl Chain<'_> {
                     "Unless items are being parked, keep the logs and a snapshot, and report it."
                 }),
             Phase::Migrating => {
-                let limit = migration.limited_because.as_ref().map(|it| format!(" {it}"));
-                let finding = Kind::Migrating.because(format!("{payments}{}", limit.unwrap_or_default()));
+                let limits = migration.limited_because.iter().chain(&migration.payments_limited_because);
+                let finding = Kind::Migrating.because(limits.fold(payments, |all, it| format!("{all} {it}")));
                 let call = "If the sweep is too slow, call that validator's operator.";
                 Finding { next_step: migration.held_by.map(|_| call), ..finding }
             }

@@ -39,7 +39,7 @@ pub async fn status(
 pub async fn node(State(app): Shared) -> Json<NodeStatus> {
     let node =
         app.node.serving().map_or_else(|_| overview::node(&app), |state| overview::status(&app, &state).node);
-    Json(NodeStatus { memory_room_bytes: crate::cgroups::memory_room_bytes(), ..node })
+    Json(NodeStatus { memory_room_bytes: stepwise_node::memory_room_bytes(), ..node })
 }
 
 /// Ask for leave to stop this validator

@@ -55,6 +55,7 @@ pub fn migration(migration: &Migration) -> Vec<String> {
     ];
     rows.extend(migration.ceiling.as_ref().map(|it| row("ceiling", it)));
     rows.extend(migration.limited_because.as_ref().map(|cause| row("pace", cause)));
+    rows.extend(migration.payments_limited_because.as_ref().map(|cause| row("disk", cause)));
     let staged = Vec::from_iter(migration.staged.iter().map(|it| format!("{} {}", it.name, it.steps)));
     rows.extend((!staged.is_empty()).then(|| row("staged steps", staged.join(", "))));
     rows.extend(migration.cursor.as_ref().map(|cursor| row("cursor", cursor)));

@@ -5,6 +5,7 @@
 
 mod access;
 mod accounts;
+mod ahead;
 mod audit;
 mod chain;
 mod giants;

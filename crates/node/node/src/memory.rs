@@ -1,4 +1,4 @@
-//! How much more memory this process's control groups would let it take.
+//! How much more memory the machine and this process's control groups would let it take.
 
 use std::{fs, path::Path};
 
@@ -16,6 +16,17 @@ const VERSIONS: [Version; 2] = [
     Version { controller: "", limits: &["memory.max", "memory.high"], uses: ["anon", "shmem"] },
     Version { controller: "memory", limits: &["memory.limit_in_bytes"], uses: ["total_rss", "total_shmem"] },
 ];
+
+/// What the machine and the control groups would still give. The page cache counts as free.
+pub fn available_memory_bytes() -> Option<u64> {
+    kernel_figure("/proc/meminfo", "MemAvailable:").into_iter().chain(memory_room_bytes()).min()
+}
+
+/// The bytes on one line of a kernel's table.
+pub fn kernel_figure(table: &str, name: &str) -> Option<u64> {
+    let kib: u64 = fs::read_to_string(table).ok()?.split_once(name)?.1.split_whitespace().next()?.parse().ok()?;
+    Some(kib << 10)
+}
 
 /// The least room in this process's group or in any above it, if one of them has a limit.
 pub fn memory_room_bytes() -> Option<u64> {
