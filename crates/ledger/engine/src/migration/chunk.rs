@@ -15,7 +15,8 @@ use crate::{
 };
 use std::sync::Arc;
 use stepwise_state::{Extent, Limit, MAX_KEY_BYTES, Range, Tree};
-use stepwise_types::{Hash, Phase, Position, limits::MAX_PARKED};
+use stepwise_types::{Hash, Leg, Phase, Position, limits::MAX_PARKED};
+use stepwise_vm::abi::{Register, RegisterKind};
 
 /// Adopting staged work takes a block one unit of its weight for so many units of conversion.
 const STAGED_PER_UNIT: u64 = 32;
@@ -161,8 +162,11 @@ impl Sweep<'_> {
             Next::Units if Handovers::of(units.conversion, &stage.tree, units.step_weight).is_some() => {
                 IN_BLOCK
             }
-            Next::Units if units.conversion.plan().built.is_empty() => 1,
-            Next::Units => WITH_CELLS,
+            Next::Units => {
+                let is_in_entries = stage.position.leg == Leg::Entries;
+                let is_fed = |it: &Register| !is_in_entries || it.is_of_entries() || it.kind == RegisterKind::Pot;
+                if units.conversion.plan().built.iter().any(is_fed) { WITH_CELLS } else { 1 }
+            }
         }
     }
 
