@@ -12,4 +12,9 @@ Found by a model that wrote none of the code, on 0.5.0.
 
 **Cost.** Queries on large accounts wait behind payments. Under protocol 2 they get 8 places and not 64, and a payment's job can still be 9 times slower.
 
-Validators take the leader's word for the call, since a leader can delay any call anyway. Unsigned demands can still delay other *queries*, and checking one still costs a conversion.
+Validators take the leader's word for the call, since a leader can delay any call anyway. Checking a demand still costs a conversion.
+
+**Queries (K142).** All demands took equal turns, so 63 of them made a query wait 64 times as long. Under protocol 6 the oldest and the newest take every other turn. Demands that all come before a query's, or all after it, then double its wait at most.
+Serving only the newest would let later requests starve it, and only the oldest is the old fault.
+
+**Open.** A query with demands both before and after it waits until one side is done: `known_issue_demands_before_and_after_a_query_do_not_delay_it`. No order can cure that, since nothing tells one unsigned request from another. It would take queries that are signed for the chain.
