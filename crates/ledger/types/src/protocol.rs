@@ -292,7 +292,7 @@ const PROTOCOL_5: Rules = Rules {
 /// Not released yet, so its rules and its fingerprint may still change.
 const PROTOCOL_6: Rules = Rules {
     version: 6,
-    fingerprint: "d9c497dc0c342f02246d2d1b88e49320a7aacaabf57b1d9bc37569dcc7d4e44c",
+    fingerprint: "199dbb56e985e70d7e94909f268840929bb86c72934588e50c3a01795bad8840",
     raises_itself: true,
     has_one_payment_identity: true,
     voids_twin_calls: true,

@@ -24,7 +24,8 @@ pub fn available_memory_bytes() -> Option<u64> {
 
 /// The bytes on one line of a kernel's table.
 pub fn kernel_figure(table: &str, name: &str) -> Option<u64> {
-    let kib: u64 = fs::read_to_string(table).ok()?.split_once(name)?.1.split_whitespace().next()?.parse().ok()?;
+    let kib: u64 =
+        fs::read_to_string(table).ok()?.split_once(name)?.1.split_whitespace().next()?.parse().ok()?;
     Some(kib << 10)
 }
 

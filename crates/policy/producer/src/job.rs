@@ -362,10 +362,9 @@ impl Ahead {
     }
 
     /// Charges a block for the steps that it took.
-    fn account(&self, applied: Applied, work: Work, running: Option<Duration>) -> Executed {
+    fn account(&self, applied: Applied, work: Work) -> Executed {
         let (taken, discarded) =
             self.steps.split_at(self.steps.len().min(applied.state.header().sweep_steps as usize));
-        let time = |steps: &[Step]| steps.iter().map(|step| step.time).sum::<Duration>();
         let (mut sweep, mut execution) = (time(taken), work.execution);
         *if taken.is_empty() { &mut execution } else { &mut sweep } += self.opening;
         Executed {

@@ -159,7 +159,7 @@ impl Staging {
 pub(crate) fn stage(state: &State, stager: &Stager, aim: Aim, machine: &dyn Machine) -> Piece {
     stager.set_awaited(aim.is_awaited);
     stager.set_owed(aim.owed);
-    stager.set_piece_steps(aim.lookahead / 16);
+    stager.set_piece_steps(aim.rate / LEAST_PIECES);
     let (mut worked, mut steps) = (Ok(Worked::Idle), 0);
     let (processor, wall) = timed(machine, || {
         machine.in_background(&mut |give_way| {

@@ -51,7 +51,6 @@ fn adapt(own_bytes: u64, room_bytes: impl FnOnce() -> Option<u64>) {
     set_returning(own_bytes > AMPLE_BYTES && room_bytes().is_some_and(|room| room < AMPLE_BYTES));
 }
 
-
 #[allow(unsafe_code)]
 fn set_returning(returns: bool) {
     // SAFETY: this stores one aligned word, which the allocator reads anew each time. Either value is valid at any moment.

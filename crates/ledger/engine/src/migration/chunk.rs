@@ -164,7 +164,8 @@ impl Sweep<'_> {
             }
             Next::Units => {
                 let is_in_entries = stage.position.leg == Leg::Entries;
-                let is_fed = |it: &Register| !is_in_entries || it.is_of_entries() || it.kind == RegisterKind::Pot;
+                let is_fed =
+                    |it: &Register| !is_in_entries || it.is_of_entries() || it.kind == RegisterKind::Pot;
                 if units.conversion.plan().built.iter().any(is_fed) { WITH_CELLS } else { 1 }
             }
         }

@@ -107,10 +107,17 @@ impl Reader {
         loop {
             let mut unread = VecDeque::from_iter(offer().await.into_iter().filter(|it| !read.has(it)));
             for _ in 0..ROUNDS_PER_OFFER {
-                let (start, round) = (self.env.host.elapsed(), Vec::from_iter(unread.drain(..size.min(unread.len()))));
+                let (start, round) =
+                    (self.env.host.elapsed(), Vec::from_iter(unread.drain(..size.min(unread.len()))));
                 read.is_behind = self.round(parent, round, read).await > 0 && !unread.is_empty();
                 let took = self.env.host.elapsed() - start;
-                size = if took < tick { size * 2 } else if took > 3 * tick { size / 2 } else { size };
+                size = if took < tick {
+                    size * 2
+                } else if took > 3 * tick {
+                    size / 2
+                } else {
+                    size
+                };
                 size = size.clamp(*ROUND_CALLS.start(), *ROUND_CALLS.end());
                 // The link takes few messages a second.
                 self.env.host.sleep(tick.saturating_sub(took)).await;
@@ -124,7 +131,8 @@ impl Reader {
     /// Keeps those of a block's calls that were read for. If the disk has kept up, it first goes on for a moment: some
     /// calls have just come, or the leader has had no time at all.
     pub async fn keep_read(&self, parent: &State, mut read: Read, offered: &mut Vec<Transaction>) {
-        let mut unread = VecDeque::from_iter(offered.iter().filter(|it| !read.is_behind && !read.has(it)).cloned());
+        let mut unread =
+            VecDeque::from_iter(offered.iter().filter(|it| !read.is_behind && !read.has(it)).cloned());
         let (mut size, mut waited) = (*ROUND_CALLS.start(), 0);
         while !unread.is_empty() && waited < LAST_WAITS {
             waited += self.round(parent, unread.drain(..size.min(unread.len())).collect(), &mut read).await;
@@ -177,7 +185,9 @@ impl Reader {
                 Vec::from_iter(all.drain(..count))
             };
             match self.heads.get().filter(|_| !wanted.is_empty()) {
-                Some(head) => drop(self.env.blocking(&head.state, move |state| state.read_ahead(&wanted)).await),
+                Some(head) => {
+                    drop(self.env.blocking(&head.state, move |state| state.read_ahead(&wanted)).await)
+                }
                 None => self.has_heard.notified().await,
             }
         }
@@ -187,7 +197,8 @@ impl Reader {
     pub fn hear(&self, peer: PublicKey, message: &[u8]) -> bool {
         let Some(said) = message.strip_prefix(&TAG) else { return false };
         let view = self.voting.view();
-        let leads = self.voting.committee().is_some_and(|it| (view..=view + 1).any(|view| it.leader(view) == peer));
+        let leads =
+            self.voting.committee().is_some_and(|it| (view..=view + 1).any(|view| it.leader(view) == peer));
         if leads && let Ok(said) = borsh::from_slice(said) {
             self.take(peer, said);
         }
@@ -196,7 +207,8 @@ impl Reader {
 
     fn take(&self, validator: PublicKey, said: Said) {
         // The leader may be a block ahead.
-        let is_due = |state: &State| state.system().open_migration().is_some() || state.system().pending.is_some();
+        let is_due =
+            |state: &State| state.system().open_migration().is_some() || state.system().pending.is_some();
         let Some(head) = self.heads.get().filter(|head| is_due(&head.state)) else { return };
         match said {
             Said::Wanted(new) => {
@@ -209,7 +221,9 @@ impl Reader {
                 all.drain(..excess);
                 self.has_heard.notify_one();
             }
-            Said::Left(calls) => *self.slow_disk.lock() = Some(SlowDisk { validator, calls, height: head.state.height() }),
+            Said::Left(calls) => {
+                *self.slow_disk.lock() = Some(SlowDisk { validator, calls, height: head.state.height() })
+            }
         }
     }
 
@@ -226,7 +240,10 @@ mod tests {
 
     #[test]
     fn the_messages_are_pinned() {
-        assert_eq!(encode(&(TAG, Said::Wanted(vec![vec![7]]))), b"\xfd\xff\xff\xff\0\x01\0\0\0\x01\0\0\0\x07");
+        assert_eq!(
+            encode(&(TAG, Said::Wanted(vec![vec![7]]))),
+            b"\xfd\xff\xff\xff\0\x01\0\0\0\x01\0\0\0\x07"
+        );
         assert_eq!(encode(&(TAG, Said::Left(9))), b"\xfd\xff\xff\xff\x01\x09\0\0\0");
     }
 }

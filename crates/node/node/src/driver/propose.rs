@@ -4,7 +4,7 @@
 //! what arrives while it builds, and shows its block as soon as it can. Voters run it, and then wait for its stamp.
 
 use crate::{
-    blocks::{Head, Heads, Jobs},
+    blocks::{Head, Heads, Jobs, Read, Reader},
     chain::Chain,
     clock::Clock,
     env::Env,
@@ -39,6 +39,7 @@ pub struct Leader {
     pub clock: Arc<Clock>,
     pub heads: Arc<Heads>,
     pub jobs: Arc<Jobs>,
+    pub reader: Arc<Reader>,
     pub messages: Arc<Messages>,
     pub pool: Arc<Pool>,
 }
@@ -66,10 +67,15 @@ impl Leader {
             let end = self.env.host.elapsed() + wait;
             self.env.wait_out(|| end.saturating_sub(self.env.host.elapsed())).await;
         }
-        self.env.wait_out(|| until_slot().saturating_sub(building_time() + ordering_time())).await;
+        let mut read = self.reader.begin(&parent).await;
+        tokio::select! {
+            biased;
+            () = self.env.wait_out(|| until_slot().saturating_sub(building_time() + ordering_time())) => {}
+            never = self.read_ahead(&parent, read.as_mut()) => match never {},
+        }
 
         let start = self.env.host.elapsed();
-        let Built { block, state, set_aside, bug } = self.build(parent).await?;
+        let Built { block, state, set_aside, bug } = self.build(parent, read).await?;
         if let Some(reason) = bug {
             tracing::error!(%reason, "left work that met a bug out of its block");
         }
@@ -81,17 +87,20 @@ impl Leader {
         (!self.life.is_halted()).then_some(block)
     }
 
-    async fn build(&self, parent: State) -> Option<Built> {
+    async fn build(&self, parent: State, read: Option<Read>) -> Option<Built> {
         let time_ms = self
             .clock
             .read(parent.header().time_ms)
             .for_blocks_of(parent.params().block_time_ms)
             .stamp(parent.rules().stamps_return);
-        let void = self.chain.void_at(parent.height() + 1, parent.rules());
-        let cursor = Cursor::new(parent.clone(), void);
+        let cursor = self.cursor(&parent);
         let (asked_at, waiting) = (self.env.host.elapsed(), self.pool.waiting());
-        let (transactions, cursor) = self.pool.offer(cursor).await;
+        let (mut transactions, mut cursor) = self.pool.offer(cursor).await;
         self.pool.ordering.observe(waiting, self.env.host.elapsed() - asked_at);
+        if let Some(read) = read {
+            self.reader.keep_read(&parent, read, &mut transactions).await;
+            cursor = None;
+        }
         let branch = self.chain.bound_branch(&parent);
         let mut governance =
             self.env.blocking(&self.messages, move |messages| messages.candidates(branch)).await;
@@ -108,6 +117,17 @@ impl Leader {
             },
             never = self.pass_late(cursor, sender) => match never {},
         }
+    }
+
+    fn cursor(&self, parent: &State) -> Cursor {
+        let void = self.chain.void_at(parent.height() + 1, parent.rules());
+        Cursor::new(parent.clone(), void)
+    }
+
+    /// Reads for the calls that wait, if the block has to.
+    async fn read_ahead(&self, parent: &State, read: Option<&mut Read>) -> Infallible {
+        let Some(read) = read else { return pending().await };
+        self.reader.read_for(parent, read, || async { self.pool.offer(self.cursor(parent)).await.0 }).await
     }
 
     /// Passes on what reaches the pool after `cursor`, for as long as the block takes it.

@@ -89,7 +89,8 @@ impl Forwarder {
     pub async fn receive_messages(&self, link: &Link) -> Infallible {
         loop {
             let reader = self.reader.clone();
-            let waiting = waiting(link).await.filter(move |(peer, bytes)| !reader.hear(*peer, bytes.as_ref()));
+            let waiting =
+                waiting(link).await.filter(move |(peer, bytes)| !reader.hear(*peer, bytes.as_ref()));
             let receive =
                 |(protocols, coverages, messages): &(Arc<Protocols>, Arc<Coverages>, Arc<Messages>)| {
                     let batches = waiting

@@ -84,7 +84,8 @@ impl Parts {
         let pool = Arc::new(Pool::new(messages.clone(), news, env.host.random()));
         let keeper = part!(Keeper { env, chain, life, voting, clock, heads, jobs, messages, pool });
 
-        let leader = part!(Leader { env, chain, life, protocols, clock, heads, jobs, reader, messages, pool });
+        let leader =
+            part!(Leader { env, chain, life, protocols, clock, heads, jobs, reader, messages, pool });
         let epoch = None;
         let driver = part!(Driver {
             epoch,
@@ -101,8 +102,18 @@ impl Parts {
             leader
         });
         let sweeper = part!(Sweeper { env, life, clock, heads, jobs });
-        let forwarder =
-            part!(Forwarder { env, voting, protocols, coverages, clock, heads, jobs, reader, messages, pool });
+        let forwarder = part!(Forwarder {
+            env,
+            voting,
+            protocols,
+            coverages,
+            clock,
+            heads,
+            jobs,
+            reader,
+            messages,
+            pool
+        });
         let relay = part!(Relay { env, chain, heads, messages, pool });
         let reports = part!(Reports { voting, clock, jobs });
 

@@ -65,7 +65,9 @@ impl State {
     /// The old layout and the running code of the next block, if that has old accounts to fold.
     fn next_fold(&self) -> Result<Option<(Layout, Hash)>, Fault> {
         let system = self.next_system()?;
-        let Some(migration) = system.open_migration().filter(|it| it.progress.remaining > 0) else { return Ok(None) };
+        let Some(migration) = system.open_migration().filter(|it| it.progress.remaining > 0) else {
+            return Ok(None);
+        };
         Ok(self.conversion_of(migration)?.folds().then_some((migration.from, system.code_hash)))
     }
 }
