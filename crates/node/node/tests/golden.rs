@@ -2,6 +2,7 @@
 
 use stepwise_node::Halt;
 use stepwise_producer::pace::{Capacity, Report, Staged, Update};
+use stepwise_types::{Leg, Position};
 
 #[test]
 fn a_pace_report_is_pinned() {
@@ -23,6 +24,14 @@ fn the_other_words_are_pinned_and_cannot_be_taken_for_a_report() {
         assert_eq!((word.encode(), Update::decode(bytes)), (bytes.to_vec(), Some(word)));
         assert!(borsh::from_slice::<Report>(bytes).is_err());
     }
+}
+
+#[test]
+fn a_reach_is_pinned() {
+    let position = Position { enacted_at: 1, converters: 2, leg: Leg::Entries, key: vec![3], done: 4 };
+    let bytes = [&[255; 8][..], b"\x01\0\0\0\0\0\0\0\x02\0\0\0\x02\x01\0\0\0\x03\x04\0\0\0\0\0\0\0"].concat();
+    let word = Update::Reach(position);
+    assert_eq!((word.encode(), Update::decode(&bytes)), (bytes, Some(word)));
 }
 
 #[test]

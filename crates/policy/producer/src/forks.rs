@@ -1,6 +1,6 @@
 //! Executed blocks that are not final yet, and the sweep steps run ahead on each.
 
-use crate::job::{Ahead, Executed};
+use crate::{ahead::Ahead, job::Executed};
 use std::collections::BTreeMap;
 use stepwise_engine::State;
 use stepwise_types::Hash;

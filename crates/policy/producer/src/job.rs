@@ -2,9 +2,10 @@
 
 use crate::{
     Built, Commit, Disagreement, Effort, Machine, Offer, Work,
+    ahead::{Ahead, Prepared, Screening, Unstaged},
     forks::Fork,
     machine::timed,
-    pace::{Limiter, fuse, sweep_fuse},
+    pace::{Limiter, Plan, fuse, sweep_fuse},
     sift::{Parts, sift},
     staging::{Aim, Piece, stage},
 };
@@ -14,16 +15,11 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
 };
 use stepwise_engine::{
-    Applied, ApplyError, Draft, DueShare, Fault, Signatures, Staged, Stager, State, Unbuilt, WriteLimit,
-    weight,
+    Applied, ApplyError, DueShare, Fault, Signatures, Stager, State, Unbuilt, WriteLimit, weight,
 };
-use stepwise_types::{Block, Hash, Seal};
-
-/// A job that runs steps ahead ends after this long, so that a proposal does not wait for many.
-const SLICE: Duration = Duration::from_millis(20);
+use stepwise_types::{Block, Seal};
 
 /// Scheduled calls get one of this many parts of a block, however many payments wait.
 const DUE_PARTS: u64 = 10;
@@ -38,8 +34,7 @@ pub(crate) enum Task {
     /// Starts the draft on a block.
     Open(State, Stager),
     Prepare(Ahead, Unstaged),
-    /// Builds a block with so many steps.
-    Build(Ahead, Offer, u32),
+    Build(Ahead, Offer, Plan),
     Screen(Ahead, Screening, Unstaged),
     Run {
         ahead: Ahead,
@@ -54,8 +49,8 @@ pub(crate) enum Task {
 
 pub(crate) enum Outcome {
     Drafted(Ahead),
-    /// No more steps are wanted now. It comes with how many are staged.
-    Prepared(Ahead, Staged),
+    /// No more steps are wanted now.
+    Prepared(Ahead, Prepared),
     Screened(Ahead, bool),
     Built(Ahead, Executed, Built),
     /// The block's steps are not staged yet.
@@ -68,43 +63,6 @@ pub(crate) enum Outcome {
     Spoiled(Arc<Block>, Option<Seal>),
     Nothing,
     Staged(Piece),
-}
-
-/// What becomes of a step that could be staged, and is not.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Unstaged {
-    Waits,
-    /// The stager cannot help, so the block converts it.
-    IsSwept,
-}
-
-/// What decides the first vote for a proposal.
-pub(crate) struct Screening {
-    pub steps: u32,
-    /// How many of them this node would wait for, and how many it could sweep in the block if it had to.
-    pub most_awaited: u32,
-    pub most_swept: u32,
-}
-
-/// The next block's sweep, as far as it has run.
-pub(crate) struct Ahead {
-    pub parent: Hash,
-    pub draft: Draft,
-    stager: Stager,
-    steps: Vec<Step>,
-    /// Whether a call or a query waits for the first step, and whether that can be staged.
-    pub is_awaited: bool,
-    pub can_be_staged: bool,
-    /// Whether all the steps that are wanted have run.
-    pub is_ready: bool,
-    /// The time that starting the draft took, and checking its staged files.
-    opening: Duration,
-}
-
-/// What one step took, and about what it adds to the commit.
-struct Step {
-    time: Duration,
-    bytes: u64,
 }
 
 /// A block's result, and what it has cost so far.
@@ -136,7 +94,7 @@ impl Job {
         Done(Box::new(match *self.0 {
             Task::Open(state, stager) => Ahead::open(&state, stager, machine).map(Outcome::Drafted),
             Task::Prepare(ahead, unstaged) => ahead.prepare(unstaged, machine),
-            Task::Build(ahead, offer, steps) => ahead.build(offer, steps, machine),
+            Task::Build(ahead, offer, plan) => ahead.build(offer, &plan, machine),
             Task::Screen(ahead, screening, unstaged) => ahead.screen(screening, unstaged, machine),
             Task::Run { ahead, block, is_final, unstaged } => ahead.run(&block, is_final, unstaged, machine),
             Task::Commit(storing) => Ok(storing.commit(machine)),
@@ -150,110 +108,14 @@ impl Job {
 }
 
 impl Ahead {
-    fn open(state: &State, stager: Stager, machine: &dyn Machine) -> Result<Self, Fault> {
-        let (draft, opening) = timed(machine, || state.draft());
-        let (parent, draft) = (state.header().hash(), draft?.adopting(&stager).within_limits());
-        let (is_awaited, can_be_staged) = (draft.is_awaited(), draft.next_can_be_staged());
-        Ok(Self {
-            parent,
-            draft,
-            stager,
-            steps: Vec::new(),
-            is_awaited,
-            can_be_staged,
-            is_ready: false,
-            opening,
-        })
-    }
-
-    fn prepare(mut self, unstaged: Unstaged, machine: &dyn Machine) -> Result<Outcome, Fault> {
-        let (end, limits) = (machine.now() + SLICE, self.draft.parent().limits());
-        while self.draft.can_step() && self.has_room(&limits, unstaged) && !self.must_wait(unstaged) {
-            if machine.now() >= end {
-                return Ok(Outcome::Drafted(self));
-            }
-            self.step(machine)?;
-        }
-        self.is_ready = true;
-        let staged = self.stager.staged(self.draft.parent());
-        Ok(Outcome::Prepared(self, staged))
-    }
-
-    /// Whether another step is within the limits and the fuse. The first always is.
-    fn has_room(&self, limits: &weight::Limits, unstaged: Unstaged) -> bool {
-        let (draft, params) = (&self.draft, self.draft.parent().params());
-        let (weight, limit) = match unstaged == Unstaged::Waits && draft.next_can_be_staged() {
-            true => (draft.adopted_weight() + draft.unstaged_weight(), limits.sweep),
-            false => (draft.unstaged_weight(), limits.unstaged),
-        };
-        self.steps.is_empty()
-            || weight + params.step_weight <= limit && time(&self.steps) < sweep_fuse(params)
-    }
-
-    /// The steps that have run within the fuse, and the first in any case.
-    pub fn ready(&self) -> u32 {
-        let is_over = self.steps.len() > 1 && time(&self.steps) > sweep_fuse(self.draft.parent().params());
-        self.steps.len() as u32 - u32::from(is_over)
-    }
-
-    fn screen(
-        mut self,
-        screening: Screening,
-        unstaged: Unstaged,
-        machine: &dyn Machine,
-    ) -> Result<Outcome, Fault> {
-        let (Screening { steps, most_awaited, most_swept }, parent) = (screening, self.draft.parent());
-        let missing = steps.saturating_sub(self.stager.staged(parent).steps.max(self.draft.steps()));
-        let can_stage = unstaged == Unstaged::Waits && self.stager.can_stage(parent);
-        let fits =
-            steps <= parent.most_steps()? && missing <= if can_stage { most_awaited } else { most_swept };
-        if fits && can_stage && !self.advance(steps, unstaged, machine)? {
-            return Ok(Outcome::Waits(self));
-        }
-        Ok(Outcome::Screened(self, fits))
-    }
-
-    /// Runs a block's `steps`, as far as the rules allow. It gives `false` if it has to wait for one.
-    fn advance(&mut self, steps: u32, unstaged: Unstaged, machine: &dyn Machine) -> Result<bool, Fault> {
-        self.drop_spoiled(machine);
-        while self.draft.steps() < steps && self.draft.can_step() {
-            if self.must_wait(unstaged) {
-                return Ok(false);
-            }
-            self.step(machine)?;
-        }
-        Ok(true)
-    }
-
-    fn must_wait(&self, unstaged: Unstaged) -> bool {
-        unstaged == Unstaged::Waits && self.draft.waits_for_staging()
-    }
-
-    /// Runs and times one more step.
-    fn step(&mut self, machine: &dyn Machine) -> Result<(), Fault> {
-        let (draft, start) = (&mut self.draft, machine.now());
-        let (written, unstaged) = (draft.written_bytes(), draft.unstaged_weight());
-        draft.step()?;
-        machine.charge(Effort::Step { unstaged_weight: draft.unstaged_weight().saturating_sub(unstaged) });
-        let bytes = draft.written_bytes().saturating_sub(written);
-        self.steps.push(Step { time: machine.now().saturating_sub(start), bytes });
-        Ok(())
-    }
-
-    /// Drops the steps whose staged files were damaged after they ran.
-    fn drop_spoiled(&mut self, machine: &dyn Machine) {
-        self.opening += timed(machine, || self.draft.drop_spoiled()).1;
-        self.steps.truncate(self.draft.steps() as usize);
-    }
-
-    fn build(mut self, offer: Offer, steps: u32, machine: &dyn Machine) -> Result<Outcome, Fault> {
-        self.drop_spoiled(machine);
+    fn build(mut self, offer: Offer, plan: &Plan, machine: &dyn Machine) -> Result<Outcome, Fault> {
+        let steps = self.lead(plan, machine)?;
         let Offer { time_ms, governance, transactions, late, .. } = offer;
         let late = iter::from_fn(move || {
             Some(Vec::from_iter(late.as_ref()?.try_iter().flatten())).filter(|batch| !batch.is_empty())
         });
-        let (parent, steps) = (self.draft.parent(), steps.min(self.draft.steps()));
-        let swept = time(&self.steps[..steps as usize]).min(sweep_fuse(parent.params()));
+        let parent = self.draft.parent();
+        let swept = self.cost(steps).time.min(sweep_fuse(parent.params()));
         let (start, allowed, blew_fuse) =
             (machine.now(), fuse(parent.params()) - swept, AtomicBool::new(false));
         let spent = || machine.now().saturating_sub(start);
@@ -323,7 +185,7 @@ impl Ahead {
         machine: &dyn Machine,
     ) -> Result<Outcome, Fault> {
         // If the draft ran them itself, their time would count as that of the calls.
-        if !self.advance(block.header.sweep_steps, unstaged, machine)? {
+        if !self.follow(block, unstaged, machine)? {
             return Ok(Outcome::Waits(self));
         }
         let result = match self.execute(block, machine) {
@@ -363,28 +225,12 @@ impl Ahead {
 
     /// Charges a block for the steps that it took.
     fn account(&self, applied: Applied, work: Work) -> Executed {
-        let (taken, discarded) =
-            self.steps.split_at(self.steps.len().min(applied.state.header().sweep_steps as usize));
-        let (mut sweep, mut execution) = (time(taken), work.execution);
-        *if taken.is_empty() { &mut execution } else { &mut sweep } += self.opening;
-        Executed {
-            bound: self.bound(&applied),
-            applied,
-            work: Work { sweep, execution, discarded: time(discarded), ..work },
-            sweep_bytes: taken.iter().map(|step| step.bytes).sum(),
-        }
-    }
-
-    fn bound(&self, applied: &Applied) -> Option<Limiter> {
-        let (header, parent) = (applied.state.header(), self.draft.parent());
-        let calls = weight::of_typical_transaction(parent.rules()) * applied.receipts.len() as u64;
-        let ceiling = applied.state.system().open_migration().and(parent.next_ceiling())?;
-        let is_heavy = !parent.has_weight_for_step(applied.sweep_weight, calls).ok()?
-            || applied.sweep_weight + parent.params().step_weight > parent.limits().sweep;
-        let is_all = header.sweep_steps == self.draft.steps() && !self.draft.can_step();
-        let is_at_ceiling =
-            ceiling.steps == Some(header.sweep_steps) || ceiling.items.is_some() && is_all && !is_heavy;
-        if is_at_ceiling { Some(Limiter::Ceiling) } else { is_heavy.then_some(Limiter::Allowance) }
+        let steps = applied.state.header().sweep_steps;
+        let cost = self.cost(steps);
+        let (mut sweep, mut execution) = (cost.time, work.execution);
+        *if steps == 0 { &mut execution } else { &mut sweep } += cost.opening;
+        let work = Work { sweep, execution, discarded: cost.discarded, ..work };
+        Executed { bound: self.bound(&applied), applied, work, sweep_bytes: cost.bytes }
     }
 }
 
@@ -404,8 +250,4 @@ impl Storing {
         let work = Work { commit: time.saturating_sub(uncounted), ..work };
         Outcome::Stored(applied.state, work, applied.receipts.len())
     }
-}
-
-fn time(steps: &[Step]) -> Duration {
-    steps.iter().map(|step| step.time).sum()
 }

@@ -14,6 +14,7 @@
     reason = "a block takes a few hundred events, so their size does not matter"
 )]
 
+mod ahead;
 mod event;
 mod forks;
 mod job;

@@ -8,7 +8,7 @@ use std::{
 use stepwise_chain::{MAX_RESPONSE_BYTES, Part, Request, Response, Sealed, Server};
 use stepwise_consensus::Committee;
 use stepwise_fixtures::chain::*;
-use stepwise_producer::pace::{Capacity, Next, Report, Reports, Staged, Update};
+use stepwise_producer::pace::{Capacity, Next, Plan, Report, Reports, Staged, Update};
 use stepwise_state::{Chunk, ChunkId, ImportError, Importer, MemDisk, Proof, Range, Store, Tree};
 use stepwise_types::{Hash, Header, Height, PublicKey, Seal, Transaction, encode};
 
@@ -30,13 +30,13 @@ pub fn message(input: &[u8]) {
         let keys = (0..=reports.len().min(255)).map(|index| PublicKey([index as u8; 32]));
         let mut heard = Reports::new(keys.clone().next(), keys.clone());
         let next = Next { height: 17, enacted_at: Some(7), is_awaited: false, can_be_staged: true };
-        heard.set_own(next, 3, Staged { steps: 3, rate: 9 });
+        heard.set_own(next, 3, Staged { steps: 3, rate: 9 }, None);
         for (key, report) in keys.skip(1).zip(reports) {
             heard.hear_staged(key, Staged { steps: 0, rate: report.time_ms as u32 });
             heard.hear(key, &report);
         }
         for taken in [0, 700, u32::MAX] {
-            assert!(heard.steps(0) <= 3, "more than the leader can take");
+            assert!(matches!(heard.plan(0), Plan::Steps(..=3)), "more than the leader can take");
             heard.committed(17, taken, true, None);
         }
     }

@@ -75,7 +75,7 @@ impl Draft {
     }
 
     /// Whether the block names the end of its sweep.
-    pub(super) fn ends_at_key(&self) -> bool {
+    pub fn ends_at_key(&self) -> bool {
         self.last().system.rules().ends_chunks_at_keys
     }
 

@@ -22,7 +22,7 @@ use stepwise_types::PublicKey;
 use tokio::sync::{broadcast, oneshot};
 
 /// The updates for peers that may wait to be sent.
-const UNSENT_UPDATES: usize = 8;
+const UNSENT_UPDATES: usize = 12;
 
 /// Fewer signatures than this are checked in a few milliseconds anyway.
 const FORESEEN_SIGNATURES: usize = 1024;

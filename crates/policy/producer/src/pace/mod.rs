@@ -9,7 +9,7 @@ mod standing;
 mod update;
 
 pub use rate::Rate;
-pub use reports::{Limiter, Next, Reports, STANDING_BLOCKS};
+pub use reports::{Limiter, Next, Plan, Reports, STANDING_BLOCKS};
 pub use standing::Standing;
 pub use update::{Capacity, MAX_STEPS, Report, Staged, Update};
 

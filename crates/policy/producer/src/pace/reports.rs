@@ -5,7 +5,7 @@
 
 use super::{Report, Staged};
 use std::collections::BTreeMap;
-use stepwise_types::{Height, PublicKey, faults, quorum};
+use stepwise_types::{Height, Position, PublicKey, faults, quorum};
 
 /// A report stands for so many blocks, and the schedule starts so many after H.
 pub const STANDING_BLOCKS: Height = 10;
@@ -28,6 +28,10 @@ const LEAST_TRICKLING_RATE: u32 = 6;
 const LONG_ABSENCE_BLOCKS: Height = 20;
 const LONG_ABSENCE_PERCENT: u64 = 66;
 
+/// Adopting work takes about a thirtieth as long as staging it. So a splice takes what the slowest stages in so many slots
+/// at most, which is under a third of its budget.
+const SPLICED_SLOTS: u32 = 3;
+
 /// A validator is slow if it stages under this percent of the median's rate.
 const SLOW_PERCENT: u64 = 70;
 
@@ -44,6 +48,15 @@ pub enum Limiter {
     CatchingUp(PublicKey),
     /// The speed that the validators have in common.
     Nobody,
+}
+
+/// How far a leader sweeps.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Plan {
+    /// So many of the steps that it has run ahead.
+    Steps(u32),
+    /// Towards each of these positions in turn, while the block has fewer steps than stand beside it.
+    Ends([(Position, u32); 3]),
 }
 
 /// The block that this node has prepared.
@@ -63,7 +76,7 @@ pub struct Next {
 pub struct Reports {
     identity: Option<PublicKey>,
     next: Next,
-    own: Position,
+    own: Word,
     others: BTreeMap<PublicKey, Peer>,
     /// The steps of the last blocks.
     taken: BTreeMap<Height, u32>,
@@ -74,18 +87,19 @@ pub struct Reports {
 
 #[derive(Default)]
 struct Peer {
-    /// It comes just before the report that it belongs to.
+    /// These come just before the report that they belong to.
     staged: Option<Staged>,
-    position: Option<Position>,
+    reach: Option<Position>,
+    word: Option<Word>,
 }
 
 /// How far a validator had come before one block.
-#[derive(Clone, Copy)]
-struct Position {
+struct Word {
     height: Height,
     /// The steps that it had run for that block.
     ready: u32,
     staged: Staged,
+    reach: Option<Position>,
 }
 
 /// What a report that stands means for the next block.
@@ -104,7 +118,7 @@ impl Reports {
         let mut reports = Self {
             identity,
             next: Next::default(),
-            own: Position { height: 0, ready: 0, staged: Staged::UNKNOWN },
+            own: Word { height: 0, ready: 0, staged: Staged::UNKNOWN, reach: None },
             others: BTreeMap::new(),
             taken: BTreeMap::new(),
             owed: 0,
@@ -121,12 +135,14 @@ impl Reports {
     }
 
     /// Notes that this node has run `ready` steps for the `next` block, and says whether that is news.
-    pub fn set_own(&mut self, next: Next, ready: u32, staged: Staged) -> bool {
-        let is_news = self.ready_for(next.height) != Some(ready) || self.own.staged.steps != staged.steps;
+    pub fn set_own(&mut self, next: Next, ready: u32, staged: Staged, reach: Option<Position>) -> bool {
+        let is_news = self.ready_for(next.height) != Some(ready)
+            || self.own.staged.steps != staged.steps
+            || self.own.reach != reach;
         if next.enacted_at != self.next.enacted_at {
             self.owed = 0;
         }
-        (self.next, self.own) = (next, Position { height: next.height, ready, staged });
+        (self.next, self.own) = (next, Word { height: next.height, ready, staged, reach });
         is_news
     }
 
@@ -139,7 +155,12 @@ impl Reports {
     pub fn hear(&mut self, from: PublicKey, report: &Report) {
         if let Some(peer) = self.others.get_mut(&from) {
             let staged = peer.staged.unwrap_or(Staged::UNKNOWN);
-            peer.position = Some(Position { height: report.height, ready: report.ready(), staged });
+            peer.word = Some(Word {
+                height: report.height,
+                ready: report.ready(),
+                staged,
+                reach: peer.reach.clone(),
+            });
         }
     }
 
@@ -147,11 +168,16 @@ impl Reports {
     pub fn hear_staged(&mut self, from: PublicKey, staged: Staged) {
         match self.others.get_mut(&from) {
             Some(peer) if staged == Staged::BEHIND => {
-                peer.position = Some(Position { height: self.next.height, ready: 0, staged });
+                peer.word = Some(Word { height: self.next.height, ready: 0, staged, reach: None });
             }
             Some(peer) => peer.staged = Some(staged),
             None => {}
         }
+    }
+
+    /// Keeps where another validator's staged work ends.
+    pub fn hear_reach(&mut self, from: PublicKey, reach: Position) {
+        self.others.entry(from).and_modify(|peer| peer.reach = Some(reach));
     }
 
     /// Notes the steps of a block that this node has run, which come off every earlier report.
@@ -170,23 +196,42 @@ impl Reports {
         self.ran(height, steps);
     }
 
-    /// The steps of the next block, if this node leads it after so many `failed` proposals of that height.
+    /// The sweep of the next block, if this node leads it after so many `failed` proposals of that height.
     ///
-    /// Liars may report steps that no quorum then votes for. So each failure halves them.
-    pub fn steps(&self, failed: u32) -> u32 {
+    /// Liars may report work that no quorum then votes for. So each failure halves it.
+    pub fn plan(&self, failed: u32) -> Plan {
         let standing = self.standing();
-        let (rate, lowest) = (self.common_rate(&standing), ranked(&standing, 0, |it| it.steps));
+        let rate = self.common_rate(&standing);
         let schedule = match self.next.is_awaited {
             true => rate / SCHEDULE_PARTS,
             false => (self.owed + self.scheduled(rate)).clamp(0, u32::MAX.into()) as u32,
         };
-        let spare = standing.len().checked_sub(self.quorum());
-        let of_quorum = spare.map_or(0, |rank| ranked(&standing, rank, |it| it.steps));
-        of_quorum
-            .min(lowest.min(self.most_steps(rate)).max(schedule))
-            .max(trickle(rate))
-            .min(self.own.ready)
-            .unbounded_shr(failed)
+        let Some(own) = &self.own.reach else {
+            let steps = self.bounds(standing.iter().map(|it| it.steps).collect(), self.own.ready);
+            let most = [self.most_steps(rate), schedule, trickle(rate)];
+            let steps = steps.into_iter().zip(most).map(|(steps, most)| steps.min(most)).max();
+            return Plan::Steps(steps.unwrap_or(0).unbounded_shr(failed));
+        };
+        let reaches = self.words().map(|(_, it)| it.reach.clone().unwrap_or_default());
+        let [lowest, of_quorum, own] = self.bounds(reaches.collect(), own.clone());
+        let spliced = ranked(&standing, 0, |it| it.rate).saturating_mul(SPLICED_SLOTS);
+        let halved =
+            |most: u32| if failed == 0 { most } else { most.min(self.own.ready).unbounded_shr(failed) };
+        Plan::Ends([
+            (lowest, halved(self.most_steps(rate).min(spliced))),
+            (of_quorum, halved(schedule)),
+            (own, halved(trickle(rate))),
+        ])
+    }
+
+    /// How far a block may go freely, for the schedule, and for the trickle: to the lowest of the `reports`, to a quorum's,
+    /// and to this node's `own`, which is among them. Only the last counts until a quorum has been heard.
+    fn bounds<T: Clone + Default + Ord>(&self, mut reports: Vec<T>, own: T) -> [T; 3] {
+        reports.sort_unstable();
+        let spare = reports.len().checked_sub(self.quorum());
+        let at =
+            |rank: Option<usize>| rank.map_or(T::default(), |rank| reports[rank].clone().min(own.clone()));
+        [at(spare.and(Some(0))), at(spare), own]
     }
 
     /// The steps that a block may take even if this node reports none. It stages those before all else.
@@ -213,42 +258,42 @@ impl Reports {
 
     /// The steps that each validator has staged beyond the cursor, by the reports that stand.
     pub fn staged(&self) -> Vec<(PublicKey, u32)> {
-        let ahead =
-            |(key, it): (Option<PublicKey>, Position)| Some((key?, self.left_of(it.staged.steps, &it)));
-        self.positions().filter_map(ahead).collect()
+        let ahead = |(key, it): (Option<PublicKey>, &Word)| Some((key?, self.left_of(it.staged.steps, it)));
+        self.words().filter_map(ahead).collect()
     }
 
     /// The reports that stand. The first is this node's.
-    fn positions(&self) -> impl Iterator<Item = (Option<PublicKey>, Position)> {
+    fn words(&self) -> impl Iterator<Item = (Option<PublicKey>, &Word)> {
         let Next { height, enacted_at, is_awaited, can_be_staged } = self.next;
         let waits_for_absent = can_be_staged && !is_awaited;
-        let stands = move |it: &Position| {
+        let stands = move |it: &&Word| {
             let is_of_migration = enacted_at.is_some_and(|at| it.height >= at);
             let blocks = if is_of_migration && waits_for_absent { STANDING_BLOCKS } else { 1 };
             (height.saturating_sub(blocks)..=height + 1).contains(&it.height)
                 && (waits_for_absent || it.staged != Staged::BEHIND)
         };
         let others = self.others.iter();
-        let others = others.filter_map(move |(key, peer)| Some((Some(*key), peer.position.filter(stands)?)));
-        [(self.identity, self.own)].into_iter().chain(others)
+        let others =
+            others.filter_map(move |(key, peer)| Some((Some(*key), peer.word.as_ref().filter(stands)?)));
+        [(self.identity, &self.own)].into_iter().chain(others)
     }
 
     fn standing(&self) -> Vec<Claim> {
-        let standing = |(identity, it): (Option<PublicKey>, Position)| Claim {
+        let standing = |(identity, it): (Option<PublicKey>, &Word)| Claim {
             identity,
             // However far it has staged, it adopts no more in one block than it has shown.
             steps: match self.next.can_be_staged {
-                true => self.left_of(it.staged.steps.max(it.ready), &it).min(it.ready),
+                true => self.left_of(it.staged.steps.max(it.ready), it).min(it.ready),
                 false => it.ready,
             },
             rate: it.staged.rate,
             is_present: it.height + 1 >= self.next.height && it.staged != Staged::BEHIND,
         };
-        self.positions().map(standing).collect()
+        self.words().map(standing).collect()
     }
 
     /// What the blocks since a report have left of its `steps`.
-    fn left_of(&self, steps: u32, report: &Position) -> u32 {
+    fn left_of(&self, steps: u32, report: &Word) -> u32 {
         let since = self.taken.range(report.height.min(self.next.height)..self.next.height);
         since.fold(steps, |left, (_, taken)| left.saturating_sub(*taken))
     }
@@ -262,7 +307,7 @@ impl Reports {
     /// What a block may take, so that those who are away can still catch up in time.
     fn most_steps(&self, rate: u32) -> u32 {
         let Next { height, enacted_at, is_awaited, .. } = self.next;
-        let last_heard = self.others.values().map(|peer| peer.position.map_or(0, |it| it.height)).min();
+        let last_heard = self.others.values().map(|peer| peer.word.as_ref().map_or(0, |it| it.height)).min();
         let since = last_heard.unwrap_or(height).max(enacted_at.unwrap_or(height));
         let is_long = !is_awaited && height.saturating_sub(since) >= LONG_ABSENCE_BLOCKS;
         if is_long { (u64::from(rate) * LONG_ABSENCE_PERCENT).div_ceil(100) as u32 } else { u32::MAX }

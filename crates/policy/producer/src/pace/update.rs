@@ -1,12 +1,12 @@
 //! What validators tell each other on the pace link.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stepwise_types::{Height, encode};
+use stepwise_types::{Height, Position, encode};
 
 /// The most steps that a report lists, which bounds its size.
 pub const MAX_STEPS: usize = 1000;
 
-/// One message. A report has no tag, and the others are shorter than any report.
+/// One message. A report has no tag, and the others are shorter than any report or start with a height that no block has.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Update {
     /// The sender's steady clock, in Unix milliseconds.
@@ -15,6 +15,8 @@ pub enum Update {
     Guess(u64),
     /// How far the sender has staged.
     Staged(Staged),
+    /// Where that ends. Only validators of protocol 6 send it.
+    Reach(Position),
     /// The steps that the sender has run for a block.
     Report(Report),
 }
@@ -22,6 +24,7 @@ pub enum Update {
 const CLOCK: u8 = 0;
 const STAGED: u8 = 1;
 const GUESS: u8 = 2;
+const REACH: Height = Height::MAX;
 
 /// How far a validator has staged, and how fast it goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -86,12 +89,16 @@ impl Update {
             Self::Clock(time_ms) => encode(&(CLOCK, time_ms)),
             Self::Guess(time_ms) => encode(&(GUESS, time_ms)),
             Self::Staged(staged) => encode(&(STAGED, staged)),
+            Self::Reach(position) => encode(&(REACH, position)),
             Self::Report(report) => encode(report),
         }
     }
 
     /// Reads a message, unless it is malformed.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
+        if let Some(position) = bytes.strip_prefix(&REACH.to_le_bytes()) {
+            return borsh::from_slice(position).ok().map(Self::Reach);
+        }
         match (borsh::from_slice(bytes), borsh::from_slice(bytes)) {
             (Ok((CLOCK, time_ms)), _) => Some(Self::Clock(time_ms)),
             (Ok((GUESS, time_ms)), _) => Some(Self::Guess(time_ms)),

@@ -3,10 +3,12 @@
 use super::{Producer, Running};
 use crate::{
     Answer, Disagreement, Output, Request, Ticket, Work,
-    job::{Ahead, Executed, Outcome},
+    ahead::{Ahead, Prepared},
+    job::{Executed, Outcome},
     pace::{Next, Report, Staged, Update},
     staging::{Piece, Staging},
 };
+use std::time::Duration;
 use stepwise_engine::{Fault, State};
 
 impl Producer {
@@ -17,9 +19,9 @@ impl Producer {
         match (self.running.take().expect("a job was out"), result) {
             (_, Ok(Outcome::Nothing)) => {}
             (_, Ok(Outcome::Drafted(ahead))) => self.put_back(ahead),
-            (_, Ok(Outcome::Prepared(ahead, staged))) => {
-                self.report(&ahead, staged.steps);
-                self.staging.iter_mut().filter(|_| staged.steps == 0).for_each(Staging::found_empty);
+            (_, Ok(Outcome::Prepared(ahead, prepared))) => {
+                self.staging.iter_mut().filter(|_| prepared.staged == 0).for_each(Staging::found_empty);
+                self.report(&ahead, prepared);
                 if self.preparing.is_some_and(|it| it.parent == ahead.parent) {
                     self.stop_preparing(Answer::Prepared);
                 }
@@ -139,6 +141,7 @@ impl Producer {
         let is_live = is_paced && (0..2).any(|more| self.reports.ready_for(state.height() + more).is_some());
         (self.last_commit, self.last_run) = (Some(self.now), Some(self.now));
         self.last_calls = (transactions as u32, work.execution);
+        self.last_splice = if state.rules().ends_chunks_at_keys { work.sweep } else { Duration::ZERO };
         let staging = self.staging.as_mut().expect("a state is kept during its commit");
         work.staging = staging.committed(&state);
         self.standing.committed(state.height(), &work, is_live, &self.params);
@@ -148,9 +151,8 @@ impl Producer {
     }
 
     /// Says how far this node has come for the block that it has prepared, and keeps that to compare others with.
-    fn report(&mut self, ahead: &Ahead, steps: u32) {
-        let (parent, ready, staged) =
-            (ahead.draft.parent(), ahead.ready(), Staged { steps, rate: self.rate() });
+    fn report(&mut self, ahead: &Ahead, Prepared { ready, staged, reach }: Prepared) {
+        let (parent, staged) = (ahead.draft.parent(), Staged { steps: staged, rate: self.rate() });
         let height = parent.height() + 1;
         let enacted_at = parent.system().open_migration().map(|it| it.enacted_at);
         let next = Next {
@@ -160,9 +162,11 @@ impl Producer {
             can_be_staged: ahead.can_be_staged,
         };
         self.reports.ran(parent.height(), parent.header().sweep_steps);
-        if self.reports.set_own(next, ready, staged) {
+        if self.reports.set_own(next, ready, staged, reach.clone()) {
             let report = Report::new(height, ready, parent.limits().transfers());
-            self.outputs.extend([Update::Staged(staged), Update::Report(report)].map(Output::Say));
+            let words =
+                [Some(Update::Staged(staged)), reach.map(Update::Reach), Some(Update::Report(report))];
+            self.outputs.extend(words.into_iter().flatten().map(Output::Say));
         }
     }
 }

@@ -3,7 +3,9 @@
 use super::{Preparing, Producer, Running};
 use crate::{
     Answer, Disagreement, Job, Offer, Output, Request, Ticket,
-    job::{Ahead, Screening, Storing, Task, Unstaged},
+    ahead::{Ahead, Screening, Unstaged},
+    job::{Storing, Task},
+    pace::Plan,
     staging::{Aim, Staging},
 };
 use std::{mem, sync::Arc, time::Duration};
@@ -99,11 +101,11 @@ impl Producer {
             return self.prepare(ahead);
         }
         let failed = self.count_proposal(parent.height() + 1);
-        let mut steps = self.reports.steps(failed);
+        let mut plan = self.reports.plan(failed);
         if parent.height() >= self.committed().map_or(0, State::height) + MAX_LAG {
-            (steps, offer.transactions, offer.late) = (0, Vec::new(), None);
+            (plan, offer.transactions, offer.late) = (Plan::Steps(0), Vec::new(), None);
         }
-        self.start(Running::Building(ticket), Task::Build(ahead, offer, steps));
+        self.start(Running::Building(ticket), Task::Build(ahead, offer, plan));
     }
 
     /// A node that has had a fault waits for up to a slot's staging, since the chain may need its vote. Any other

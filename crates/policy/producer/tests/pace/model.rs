@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, time::Duration};
 use stepwise_producer::{
     Work,
-    pace::{Limiter, Next, Rate, Report, Reports, Staged, Standing, fuse, sweep_fuse},
+    pace::{Limiter, Next, Plan, Rate, Report, Reports, Staged, Standing, fuse, sweep_fuse},
 };
 use stepwise_types::{Hash, Height, Params, PublicKey};
 
@@ -319,7 +319,7 @@ impl Network {
                 _ if index == self.leader => {
                     let (enacted_at, is_awaited) = (Some(self.enacted_at), self.is_awaited);
                     let next = Next { height, enacted_at, is_awaited, can_be_staged: machine.stages() };
-                    self.reports.set_own(next, ready, staged);
+                    self.reports.set_own(next, ready, staged, None);
                     continue;
                 }
                 Role::Late => {
@@ -335,7 +335,10 @@ impl Network {
             report.inspect(|report| self.reports.hear(key(index), report));
         }
 
-        let steps = if std::mem::take(&mut self.is_withheld) { 0 } else { self.reports.steps(self.failed) };
+        let Plan::Steps(steps) = self.reports.plan(self.failed) else {
+            panic!("nobody has named a position")
+        };
+        let steps = if std::mem::take(&mut self.is_withheld) { 0 } else { steps };
         let leader = &self.machines[self.leader];
         let allowed = fuse(&params()) - leader.sweep(steps).min(sweep_fuse(&params()));
         let mut batches = (UNTIMED_CALLS..waiting.min(full)).step_by(16);

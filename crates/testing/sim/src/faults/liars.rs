@@ -11,7 +11,7 @@ use stepwise_consensus::{
 };
 
 use stepwise_producer::pace::{Capacity, MAX_STEPS, Report, Staged, Update};
-use stepwise_types::{Block, Hash, Seal, due::Due, encode, governance::Message};
+use stepwise_types::{Block, Hash, Position, Seal, due::Due, encode, governance::Message};
 
 /// How the node's sync link marks an answer.
 const ANSWER: u8 = 1;
@@ -143,6 +143,15 @@ fn false_report(world: &World, report: &[u8]) -> Bytes {
         Update::Staged(Staged { steps, rate }) => {
             let [steps, rate] = [steps, rate].map(|truth| world.pick(&[0, truth, u32::MAX]));
             return Update::Staged(Staged { steps, rate }).encode().into();
+        }
+        Update::Reach(_) if world.scenario.has_idle_liars => {
+            return Update::Reach(Position::default()).encode().into();
+        }
+        Update::Reach(truth) => {
+            let odd =
+                Position { key: vec![world.below(256) as u8; world.below(200)], done: 7, ..truth.clone() };
+            let lies = [Position::default(), truth, odd, Position::HIGHEST];
+            return Update::Reach(lies[world.below(lies.len())].clone()).encode().into();
         }
         Update::Report(report) => report,
     };
