@@ -42,7 +42,6 @@ const JOBS: &[u8] = b"jobs-v1";
 const URGED: &[u8] = b"jobs-urged";
 const NEWEST_FIRST: &[u8] = b"jobs-newest-first";
 const FILING: &[u8] = b"filing";
-const BEHIND: &[u8] = b"behind-schedule";
 const BOOKMARK: &[u8] = b"bookmark-v1/";
 
 /// The genesis document and the open motions can outgrow a record, so they are stored in parts.
@@ -135,7 +134,6 @@ impl Changes {
             self.0.insert(epoch_key(epoch.number), Some(encode(&**epoch)));
         }
         self.0.insert(FILING.to_vec(), system.open_migration().and_then(|it| it.filing.as_ref()).map(encode));
-        self.unless_default(BEHIND, &system.open_migration().map_or(0, |migration| migration.behind));
         let jobs = system.open_migration().map(|migration| &migration.jobs);
         self.unless_default(URGED, &jobs.map_or(0, |jobs| jobs.urged));
         self.unless_default(NEWEST_FIRST, &jobs.is_some_and(|jobs| jobs.is_newest_first));
@@ -301,7 +299,6 @@ pub(crate) fn system(tree: &Tree, genesis: &Genesis) -> Result<System, Fault> {
     system.writes_listed_from = record(tree, WRITES_LISTED_FROM)?.flatten();
     if let Some(migration) = system.open_migration_mut() {
         migration.filing = record(tree, FILING)?;
-        migration.behind = record(tree, BEHIND)?.unwrap_or_default();
         migration.jobs.urged = record(tree, URGED)?.unwrap_or_default();
         migration.jobs.is_newest_first = record(tree, NEWEST_FIRST)?.unwrap_or_default();
     }

@@ -326,7 +326,6 @@ impl System {
                 definers: Default::default(),
                 ownership: Ownership::default(),
                 filing,
-                behind: 0,
             });
         } else if let Some(migration) = self.open_migration_mut() {
             if converts_from == Some(migration.from) {

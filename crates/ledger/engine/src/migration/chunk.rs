@@ -113,7 +113,6 @@ impl Sweep<'_> {
         }
         let mut closed = stage.reopened();
         closed.store_cells()?;
-        closed.system.keep_schedule(self.height, self.units.step_weight, stage.steps);
         closed.migration().settle(self.height);
         Ok(stage.closed.get_or_init(|| Arc::new(closed)))
     }

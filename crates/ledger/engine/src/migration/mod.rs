@@ -11,7 +11,6 @@ pub(crate) mod owner_check;
 mod position;
 pub(crate) mod room;
 pub(crate) mod rows;
-mod schedule;
 pub(crate) mod stager;
 pub(crate) mod sweep;
 pub(crate) mod trial;
@@ -63,9 +62,6 @@ pub struct Migration {
     /// The work on registers that F waits for. It has a record of its own.
     #[borsh(skip)]
     pub filing: Option<Filing>,
-    /// The steps by which the sweep is behind its schedule, or ahead if negative. It has a record of its own.
-    #[borsh(skip)]
-    pub behind: i64,
 }
 
 /// One of the counters that add up to the total.

@@ -158,24 +158,3 @@ fn a_voter_waits_for_its_stager_and_then_only_adopts() {
     assert_eq!(draft.apply(&block).unwrap().state.header().migration.phase, Phase::Finished);
     assert_eq!(draft.unstaged_weight(), 0);
 }
-
-#[test]
-fn the_schedule_starts_ten_blocks_after_h_keeps_credit_and_stands_still_in_a_pause() {
-    let mut chain = at_h("marrow-v2", &accounts(3000, 0));
-    let h = chain.state.height();
-    assert_eq!(chain.decide(Action::Pace(Ceiling { steps: Some(2), items: None })), None);
-    chain.block(2, &[]);
-    let mut owed = Vec::new();
-    for height in [h + 9, h + 10, h + 11, h + 12, h + 40] {
-        chain.idle_until(height);
-        owed.push(chain.state.scheduled_steps());
-    }
-    assert_eq!(owed, [0, 2, 4, 6, 22]);
-    chain.restart();
-    assert_eq!(chain.state.scheduled_steps(), 22);
-    assert_eq!(chain.decide(Action::Pause), None);
-    chain.idle_until(h + 50);
-    assert_eq!(chain.state.scheduled_steps(), 0);
-    assert_eq!(chain.decide(Action::Resume), None);
-    assert_eq!(chain.state.scheduled_steps(), 2);
-}

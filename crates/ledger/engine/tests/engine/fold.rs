@@ -478,3 +478,23 @@ fn a_large_account_keeps_a_ceiling_on_items_and_is_counted_at_its_end() {
     assert!(chain.state.header().migration.swept > 1000);
     finishes_as_offline(&mut chain);
 }
+
+#[test]
+fn waiting_calls_want_the_entries_of_old_accounts_and_only_the_named_ones_of_new() {
+    let ledger = Vec::from_iter((0..300).map(|index| (format!("a{index}"), 100, vec![5; 3])));
+    let mut chain = Chain::on_v2(&ledger);
+    let calls = [release_hold("a1", 2), transfer("a2", "absent", 1)].map(|call| call.to_string());
+    let wanted = |chain: &Chain| chain.state.entries_wanted(&[&calls[0], &calls[1]]).unwrap();
+    let found = |chain: &Chain| {
+        let count = |prefix: &Vec<u8>| chain.state.tree().totals_under(Range::Entries, prefix).unwrap().items;
+        Vec::from_iter(wanted(chain).iter().map(count))
+    };
+    assert_eq!(found(&chain), [0; 0]);
+    chain.prepare("marrow-v3");
+    assert!(chain.state.is_folding().unwrap());
+    assert_eq!(found(&chain), [3, 3]);
+    chain.block(0, &[transfer("a1", "a2", 1)]);
+    assert_eq!(found(&chain).iter().sum::<u64>(), 1);
+    chain.sweep();
+    assert!(!chain.state.is_folding().unwrap() && wanted(&chain).is_empty());
+}

@@ -14,7 +14,7 @@ use std::{
     sync::Arc,
 };
 use stepwise_consensus::Link;
-use stepwise_engine::State;
+use stepwise_engine::{Fault, State};
 use stepwise_types::{Height, Nonce, PublicKey, Transaction, encode};
 use tokio::sync::{Notify, broadcast};
 
@@ -68,6 +68,8 @@ pub struct Reader {
     /// The leader that was heard last, and what is yet to be read for it.
     wanted: Mutex<(Option<PublicKey>, VecDeque<Vec<u8>>)>,
     has_heard: Notify,
+    /// The height that this node had when another leader last read for its calls.
+    heard_at: Mutex<Option<Height>>,
     slow_disk: Mutex<Option<SlowDisk>>,
 }
 
@@ -87,15 +89,20 @@ impl Read {
 
 impl Reader {
     pub fn new(env: Arc<Env>, voting: Arc<Voting>, heads: Arc<Heads>) -> Self {
-        let (wanted, has_heard, slow_disk) = Default::default();
-        Self { env, voting, heads, said: broadcast::Sender::new(8), wanted, has_heard, slow_disk }
+        let (wanted, has_heard, heard_at, slow_disk) = Default::default();
+        Self { env, voting, heads, said: broadcast::Sender::new(8), wanted, has_heard, heard_at, slow_disk }
     }
 
-    /// Starts a leader's reading, if the block after `parent` needs it. Here and below, a fault is for the block that
-    /// needs the page.
+    /// Starts a leader's reading, if the block after `parent` is in a fold that does not fit in its memory, or in an earlier
+    /// leader's. Here and below, a fault is for the block that needs the page.
     pub async fn begin(&self, parent: &State) -> Option<Read> {
         stepwise_producer::is_migrating(parent).then_some(())?;
-        self.env.blocking(parent, |parent| parent.folds_from_disk()).await.ok()?.then(Read::default)
+        let heard = self.heard_at.lock().zip(parent.system().open_migration());
+        let is_needed = heard.is_some_and(|(height, migration)| height + 1 >= migration.enacted_at);
+        let is_due = move |parent: &State| {
+            Ok::<_, Fault>(parent.is_folding()? && (is_needed || parent.has_entries_on_disk()?))
+        };
+        self.env.blocking(parent, is_due).await.ok()?.then(Read::default)
     }
 
     /// Reads for the calls that the pool would `offer`, in their order.
@@ -219,6 +226,7 @@ impl Reader {
                 all.extend(new.into_iter().filter(|it| it.len() <= stepwise_state::MAX_KEY_BYTES));
                 let excess = all.len().saturating_sub(MOST_WANTED);
                 all.drain(..excess);
+                *self.heard_at.lock() = Some(head.state.height());
                 self.has_heard.notify_one();
             }
             Said::Left(calls) => {

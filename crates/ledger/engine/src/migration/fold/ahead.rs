@@ -22,11 +22,13 @@ const SAMPLES: u8 = 32;
 const SMALL_BYTES: u64 = weight::SMALL_ACCOUNT / 2;
 
 impl State {
-    /// Whether the next block is in a fold, and some of the entries are only on the disk.
-    pub fn folds_from_disk(&self) -> Result<bool, Fault> {
-        if self.next_fold()?.is_none() {
-            return Ok(false);
-        }
+    /// Whether the next block is in a fold that still has old accounts.
+    pub fn is_folding(&self) -> Result<bool, Fault> {
+        Ok(self.next_fold()?.is_some())
+    }
+
+    /// Whether some of the entries are only on the disk, by a sample.
+    pub fn has_entries_on_disk(&self) -> Result<bool, Fault> {
         let seed = self.header().hash();
         let samples = Vec::from_iter((0..SAMPLES).map(|index| Hash::of_parts(&[&seed.0, &[index]]).0));
         Ok(self.read_ahead(&samples)? > 0)
