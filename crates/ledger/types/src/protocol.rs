@@ -292,7 +292,7 @@ const PROTOCOL_5: Rules = Rules {
 /// Not released yet, so its rules and its fingerprint may still change.
 const PROTOCOL_6: Rules = Rules {
     version: 6,
-    fingerprint: "199dbb56e985e70d7e94909f268840929bb86c72934588e50c3a01795bad8840",
+    fingerprint: "ce01cb30d73509096326cfaeef29086c80b60873d0d95065817b5ddd31e29d4a",
     raises_itself: true,
     has_one_payment_identity: true,
     voids_twin_calls: true,

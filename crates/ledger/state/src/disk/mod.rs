@@ -119,6 +119,10 @@ pub trait DiskFile: Send + Sync {
     /// device starts reading.
     fn read_if_cached(&self, offset: u64, buffer: &mut [u8]) -> bool;
 
+    /// Has the device read these bytes and no others, if they are not cached. A read that misses two neighbours makes the kernel
+    /// read far ahead.
+    fn start_reading(&self, _offset: u64, _length: u64) {}
+
     /// Waits until the device has taken these bytes, so that they can be uncached. They are not yet
     /// durable. A failure that it reports is not reported again by [`Self::sync`].
     fn drain(&self, _offset: u64, _length: u64) -> io::Result<()> {

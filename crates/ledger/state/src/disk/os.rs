@@ -239,6 +239,11 @@ impl DiskFile for OsFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn start_reading(&self, offset: u64, length: u64) {
+        let _ = fadvise(self.file(), offset, NonZero::new(length), Advice::WillNeed);
+    }
+
+    #[cfg(target_os = "linux")]
     fn drain(&self, offset: u64, length: u64) -> io::Result<()> {
         write_back(
             self.file(),

@@ -1,34 +1,36 @@
 //! Bringing records into the kernel's cache before a block needs them.
 
+use std::sync::Arc;
+
 use super::{
     Trie,
-    link::{Heat, Link},
+    link::{Heat, Link, Stored},
 };
-use crate::{MAX_KEY_BYTES, Range, Result, Tree, store::record::Location};
+use crate::{
+    MAX_KEY_BYTES, Range, Result, Tree,
+    store::{files::Files, record::Location},
+};
+
+/// Records with no more than this between them are read together.
+const GAP_BYTES: u32 = 4 << 10;
 
 impl Tree {
     /// Reads the records that have or would have the entries under each prefix, unless those take over `most_bytes`. The device gets
-    /// a whole level of the trie at once. Gives how many records had to wait for it.
+    /// a whole level of the trie at once. Gives how many reads had to wait for it.
     pub fn read_ahead(&self, prefixes: &[impl AsRef<[u8]>], most_bytes: u64) -> Result<u64> {
         let (trie, top) = (Trie::hot(Range::Entries), self.top(Range::Entries));
         let prefixes = prefixes.iter().map(AsRef::as_ref).filter(|prefix| prefix.len() <= MAX_KEY_BYTES);
         let mut level = Vec::from_iter(prefixes.map(|prefix| (prefix, Vec::from_iter(top.clone()))));
-        let (mut waited, mut buffer) = (0, Vec::new());
+        let mut waited = 0;
         while !level.is_empty() {
-            let mut absent = Vec::new();
+            let mut records = Vec::new();
             for link in level.iter().flat_map(|(_, links)| links) {
-                let Some(stored) = link.stored() else { continue };
-                let is_needed = trie.is_page(link) || stored.files.cache().lacks(stored.address);
-                for location in stored.address.locations().filter(|_| is_needed) {
-                    if !stored.files.read_at_once(location, room(&mut buffer, location))? {
-                        absent.push((stored.files.clone(), location));
-                    }
+                let is_needed = |it: &Stored| trie.is_page(link) || it.files.cache().lacks(it.address);
+                if let Some(Stored { address, files, .. }) = link.stored().filter(is_needed) {
+                    records.extend(address.locations().map(|location| (location, files.clone())));
                 }
             }
-            for (files, location) in &absent {
-                files.read_into(*location, room(&mut buffer, *location))?;
-            }
-            waited += absent.len() as u64;
+            waited += read_together(records)?;
             for (prefix, links) in &mut level {
                 *links = trie.children_under(links, prefix)?;
                 let inside = links.iter().filter(|link| link.summary.prefix.lowest().starts_with(prefix));
@@ -57,7 +59,22 @@ impl Trie {
     }
 }
 
-fn room(buffer: &mut Vec<u8>, location: Location) -> &mut [u8] {
-    buffer.resize(buffer.len().max(location.size as usize), 0);
-    &mut buffer[..location.size as usize]
+/// Gives how many reads waited for the device. Neighbours make one read.
+fn read_together(mut records: Vec<(Location, Arc<Files>)>) -> Result<u64> {
+    records.sort_by_key(|(location, _)| (location.segment, location.offset));
+    records.dedup_by_key(|(location, _)| *location);
+    let (mut absent, mut buffer) = (Vec::new(), Vec::new());
+    for run in records.chunk_by(|a, b| a.0.is_shortly_before(b.0, GAP_BYTES)) {
+        let (span, files) = (run[0].0.through(run[run.len() - 1].0), &run[0].1);
+        buffer.resize(buffer.len().max(span.size as usize), 0);
+        files.file(span)?.start_reading(span.offset.into(), span.size.into());
+        if !files.read_at_once(span, &mut buffer[..span.size as usize])? {
+            absent.push((span, files));
+        }
+    }
+    // What the kernel has seen read twice outlasts the files that a sweep reads and writes once.
+    for (span, files) in absent.iter().chain(&absent) {
+        files.read_into(*span, &mut buffer[..span.size as usize])?;
+    }
+    Ok(absent.len() as u64)
 }

@@ -4,7 +4,7 @@
 //! that it would offer, and has the other validators read the same. Its block then takes only the calls that were read for.
 //! The kernel's cache keeps the pages, also for the next leader.
 
-use super::Heads;
+use super::{Heads, Jobs};
 use crate::{env::Env, priority::aside, voting::Voting};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -64,6 +64,7 @@ pub struct Reader {
     env: Arc<Env>,
     voting: Arc<Voting>,
     heads: Arc<Heads>,
+    jobs: Arc<Jobs>,
     said: broadcast::Sender<Said>,
     /// The leader that was heard last, and what is yet to be read for it.
     wanted: Mutex<(Option<PublicKey>, VecDeque<Vec<u8>>)>,
@@ -88,9 +89,19 @@ impl Read {
 }
 
 impl Reader {
-    pub fn new(env: Arc<Env>, voting: Arc<Voting>, heads: Arc<Heads>) -> Self {
+    pub fn new(env: Arc<Env>, voting: Arc<Voting>, heads: Arc<Heads>, jobs: Arc<Jobs>) -> Self {
         let (wanted, has_heard, heard_at, slow_disk) = Default::default();
-        Self { env, voting, heads, said: broadcast::Sender::new(8), wanted, has_heard, heard_at, slow_disk }
+        Self {
+            env,
+            voting,
+            heads,
+            jobs,
+            said: broadcast::Sender::new(8),
+            wanted,
+            has_heard,
+            heard_at,
+            slow_disk,
+        }
     }
 
     /// Starts a leader's reading, if the block after `parent` is in a fold that does not fit in its memory, or in an earlier
@@ -166,9 +177,18 @@ impl Reader {
         };
         let wanted = self.env.blocking(parent, find).await;
         drop((!wanted.is_empty()).then(|| self.said.send(Said::Wanted(wanted.clone()))));
-        let waited = self.env.blocking(parent, move |parent| parent.read_ahead(&wanted)).await;
+        let waited = self.read(parent, wanted).await;
         read.calls.extend(names);
-        waited.unwrap_or(0)
+        waited
+    }
+
+    /// These reads go before the stager's.
+    async fn read(&self, state: &State, wanted: Vec<Vec<u8>>) -> u64 {
+        let jobs = self.jobs.clone();
+        self.env
+            .blocking(state, move |state| jobs.before_staging(|| state.read_ahead(&wanted)))
+            .await
+            .unwrap_or(0)
     }
 
     /// Sends what this validator says as a leader, and reads what other leaders want.
@@ -192,9 +212,7 @@ impl Reader {
                 Vec::from_iter(all.drain(..count))
             };
             match self.heads.get().filter(|_| !wanted.is_empty()) {
-                Some(head) => {
-                    drop(self.env.blocking(&head.state, move |state| state.read_ahead(&wanted)).await)
-                }
+                Some(head) => _ = self.read(&head.state, wanted).await,
                 None => self.has_heard.notified().await,
             }
         }

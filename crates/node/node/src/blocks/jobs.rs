@@ -72,6 +72,8 @@ pub struct Jobs {
     owned: Mutex<Owned>,
     /// A job on a block holds it for writing, and staging waits to read it.
     right_of_way: RwLock<()>,
+    /// The same for reads that waiting payments need.
+    right_to_disk: RwLock<()>,
     updates: broadcast::Sender<Update>,
     costs: Mutex<Option<Costs>>,
 }
@@ -94,6 +96,7 @@ impl Jobs {
             commits,
             news,
             right_of_way: RwLock::default(),
+            right_to_disk: RwLock::default(),
             updates: broadcast::Sender::new(UNSENT_UPDATES),
             costs: Mutex::default(),
         }
@@ -131,6 +134,12 @@ impl Jobs {
         if self.env.identity.is_some() && budget >= POOL_PATIENCE && is_loaded() {
             wait_while(&self.env.host, POOL_PATIENCE, is_running).await
         }
+    }
+
+    /// Does `work` while staging stands still. It may block.
+    pub fn before_staging<T>(&self, work: impl FnOnce() -> T) -> T {
+        let _first = self.right_to_disk.write();
+        work()
     }
 
     /// Forgets the state unless it has reached `height`, and says whether the node has none now. It may block.
@@ -244,7 +253,10 @@ impl Machine for OnNode<'_> {
     }
 
     fn in_background(&self, work: &mut (dyn FnMut(GiveWay<'_>) + Send)) -> Duration {
-        let spent = on_staging_threads(|| work(&|| drop(self.jobs.right_of_way.read())));
+        let Jobs { right_of_way, right_to_disk, .. } = self.jobs;
+        let spent = on_staging_threads(|| {
+            work(&|| [right_to_disk, right_of_way].iter().for_each(|it| drop(it.read())))
+        });
         if self.jobs.costs.lock().is_some() { *self.modelled.lock() } else { spent }
     }
 

@@ -77,7 +77,7 @@ impl Parts {
         let commits = part!(Commits::new(env, chain, life, work, news));
         let jobs = part!(Jobs::new(env, life, heads, work, commits, news));
         let warmth = part!(Warmth::new(env, chain, life, jobs));
-        let reader = part!(Reader::new(env, voting, heads));
+        let reader = part!(Reader::new(env, voting, heads, jobs));
         let finalizer = part!(Finalizer::new(env, chain, life, commits, jobs, warmth));
 
         let messages = part!(Messages::new(chain, life, voting, protocols, heads));
