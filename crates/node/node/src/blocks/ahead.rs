@@ -182,7 +182,7 @@ impl Reader {
         waited
     }
 
-    /// These reads go before the stager's.
+    /// These reads go after a block's, and before the stager's.
     async fn read(&self, state: &State, wanted: Vec<Vec<u8>>) -> u64 {
         let jobs = self.jobs.clone();
         self.env

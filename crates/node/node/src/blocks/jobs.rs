@@ -136,8 +136,9 @@ impl Jobs {
         }
     }
 
-    /// Does `work` while staging stands still. It may block.
+    /// Does `work` once no block is worked on, while staging stands still. It may block.
     pub fn before_staging<T>(&self, work: impl FnOnce() -> T) -> T {
+        drop(self.right_of_way.read());
         let _first = self.right_to_disk.write();
         work()
     }
