@@ -33,7 +33,8 @@ pub fn return_when_short() -> io::Result<()> {
     let watch = || {
         for look in 0_u64.. {
             if look.is_multiple_of(HEADER_LOOKS) {
-                available_memory_bytes().inspect(|room| limit_header_memory(header_share(header_memory_bytes(), *room)));
+                available_memory_bytes()
+                    .inspect(|room| limit_header_memory(header_share(header_memory_bytes(), *room)));
             }
             adapt(kernel_figure("/proc/self/status", "RssAnon:").unwrap_or(0), available_memory_bytes);
             thread::sleep(LOOK_PAUSE);

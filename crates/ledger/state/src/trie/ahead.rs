@@ -18,14 +18,14 @@ impl Tree {
     /// Reads the records that have or would have the entries under each prefix, unless those take over `most_bytes`. The device gets
     /// a whole level of the trie at once. Gives how many reads had to wait for it.
     pub fn read_ahead(&self, prefixes: &[impl AsRef<[u8]>], most_bytes: u64) -> Result<u64> {
-        let (trie, top) = (Trie::hot(Range::Entries), self.top(Range::Entries));
+        let (trie, top) = (self.trie(Range::Entries).hot(), self.top(Range::Entries));
         let prefixes = prefixes.iter().map(AsRef::as_ref).filter(|prefix| prefix.len() <= MAX_KEY_BYTES);
         let mut level = Vec::from_iter(prefixes.map(|prefix| (prefix, Vec::from_iter(top.clone()))));
         let mut waited = 0;
         while !level.is_empty() {
             let mut records = Vec::new();
             for link in level.iter().flat_map(|(_, links)| links) {
-                let is_needed = |it: &Stored| trie.is_page(link) || it.files.cache().lacks(it.address);
+                let is_needed = |it: &Stored| trie.is_leaf(link) || it.files.cache().lacks(it.address);
                 if let Some(Stored { address, files, .. }) = link.stored().filter(is_needed) {
                     records.extend(address.locations().map(|location| (location, files.clone())));
                 }
@@ -49,7 +49,7 @@ impl Trie {
     fn children_under(self, links: &[Link], prefix: &[u8]) -> Result<Vec<Link>> {
         let (mut highest, mut children) = (prefix.to_vec(), Vec::new());
         highest.resize(MAX_KEY_BYTES, u8::MAX);
-        for link in links.iter().filter(|link| !self.is_page(link)) {
+        for link in links.iter().filter(|link| !self.is_leaf(link)) {
             let branch = link.branch(Heat::Hot)?;
             let due = branch.children().take_while(|child| !child.encoded.is_above(&highest));
             let due = due.filter(|child| child.encoded.covers(prefix) || child.encoded.is_above(prefix));
