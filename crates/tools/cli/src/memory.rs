@@ -68,7 +68,7 @@ pub fn widen_thread_stacks() {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
-    use std::{hint::black_box, os::unix::fs::FileExt};
+    use std::{fs, hint::black_box, os::unix::fs::FileExt};
 
     #[test]
     fn a_freed_block_goes_back_to_the_system_only_while_memory_is_short() {
