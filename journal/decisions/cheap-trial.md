@@ -19,12 +19,13 @@ A profile showed four causes. An interpreter allocated for each struct of each r
 
 All are from a 2.8 GHz Xeon that eight other jobs kept busy, where the same loop's time varied twofold. The staging threads of the same run stand for one conversion, which cancels some of that.
 
-One of four two-core validators, 4 million accounts, 3,000 transfers a second, `marrow-v2`, one run each:
+One of four two-core validators, 4 million accounts, 3,000 transfers a second, `marrow-v2`. Each row is one run:
 
 | | Until the trial is complete | Processor time of the trial and the shadow run | Conversions |
 |---|---|---|---|
 | 0.8.0 | 51.6 s | 40.7 s | 4.6 |
 | Now | 13.8 s | 12.9 s | 1.5 |
+| Now, again | 8.4 s | 10.5 s | Not measured |
 | Now, with no traffic and pieces of a fixed size | 9.5 s | 10.9 s | 1.2 |
 
 The shadow run goes on until H, at about 0.9 core-seconds a block. With a notice of 12 blocks the total was 20.4 s, or 2.3 conversions.
@@ -37,6 +38,8 @@ The shadow run goes on until H, at about 0.9 core-seconds a block. With a notice
 | The fold | 1.8 to 2.7 | 2 to 4 s | 1.9 to 2.5 s |
 | `marrow-v4` | 1.3 to 1.5 | 2 to 3 s | 0.7 to 1.2 s |
 
+With 20 million accounts the full trial of `marrow-v2` took 20.0 s on two cores, which is 1.0 core-µs an item.
+
 The compiled checks alone took `migrate` of a million accounts from 49.3 to 43.4 core-seconds, which is 3 µs an item. They are now about a twentieth of the trial. The runs and the pieces were not timed apart.
 
 The floor is one conversion less its hashing and writing, since the trial reads, verifies and converts every item too. Only sharing that work with the stager gets below it.
@@ -45,5 +48,5 @@ The floor is one conversion less its hashing and writing, since the trial reads,
 
 - **Pieces that doubled up to a fixed weight.** A slow machine then got pieces of any length. The simulator's slow validators would have shown it, since their time goes by the piece.
 - **The shadow run looked small beside the scan.** A call costs as much as 35 items, and 50 in a fold. While the scan runs, it therefore gets about a fifth of each piece, and skips blocks if that is too little.
-- A validator used only about 1.1 of its two cores for the trial, although the example keeps two busy. Blocks and clients explain only part of that.
+- **The trial seemed to leave a core idle,** with 1.0 to 1.25 of two. In the run that counted every thread, clients and blocks had the rest, and the node used 94% of both.
 - The notice's constants are estimates from these runs. No run has tested them on a minimum machine.

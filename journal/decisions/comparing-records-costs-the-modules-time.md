@@ -16,14 +16,15 @@ So more needs fewer calls or cheaper ones: a module that exports many records in
 
 ## What changed
 
-One run each on two cores of a busy 2.8 GHz Xeon, in core-seconds. The new build had its upper crates at a low level of optimization.
+Each row is one run on two cores of a busy 2.8 GHz Xeon, in core-seconds. The new build had its upper crates at a low level of optimization.
 
 | Run | 0.8.0 | Now |
 |---|---|---|
 | `migrate` to v2, a million accounts, with the compiled checks alone | 49.3 | 43.4 |
 | The same, with the trial's runs of accounts and in one read | | 40.7 |
 | `rehearse` v2, a million accounts | 76 | 65 |
-| `rehearse` of the fold | 146 | 130 |
+| `rehearse` of the fold | 146 | 130, and it failed on a commit of 2.5 s |
+| The same, again | 100 | 99 |
 | `rehearse` v4 | 150 | 103 |
 | `rehearse` of the fold, 0.44 GB of `marrow` | 70 | 64 |
 
@@ -31,6 +32,8 @@ One run each on two cores of a busy 2.8 GHz Xeon, in core-seconds. The new build
 - **A fold's pages of headers stay in scratch** where entries are over four fifths of the ledger. Making one again reads every entry of its accounts. The `marrow` rehearsal read 6.3 GB where it read 8.4, although it ran one more block. On `standin` data they would double the scratch space for little.
 - **The scratch space counts cells,** from a sample of converted records, and a fold's large accounts. For v4 a rehearsal announced 50 MB and took 190. It now announces 206.
 - **A rehearsal runs the validators' own trial** on the first records and calls. Before, a difference that `--accept` excused passed the rehearsal and made the upgrade lapse.
+
+In every rehearsal of the new build the worst block's commit took 0.5 to 2.5 s, against 22 to 40 ms in 0.8.0. A build without the changes to the tools was slow there too, on a smaller ledger. The cause is not known, and the fold's figures include it.
 
 ## Not done
 
