@@ -39,4 +39,5 @@ Nine known-issue tests of the simulator pass now: four of full blocks beside a s
 - **"No slack is needed."** A validator that has missed A blocks at full speed needs 1.15 to 1.3 A to replay them beside the new ones, and has A + 10. The model's absences of 40 blocks under full load missed that.
   So the sweep takes two thirds of its rate once somebody has been away for 20 blocks. Short migrations never get there.
 - **"A stager without room should rest."** It then reported nothing, the schedule took steps anyway, and the block converted them in 971 ms of 666. The next block needs that disk in any case, so the scheduled steps are now staged whatever the reserve.
+- **"A splice may go as far as the stager reaches."** That reach includes the deletion of runs, which nobody can stage, and a block took 759 ms of 666. A splice now ends before it.
 - **"A test of damage shows that no block waits."** Its blocks now count on all that the validator has reported, and the first after the damage takes 2,219 ms of 666. That is [lost staging](../bugs/budget/lost-staging.md).

@@ -11,7 +11,7 @@ use crate::{
 };
 use std::time::Duration;
 use stepwise_engine::{Applied, Draft, Fault, Stager, State, weight};
-use stepwise_types::{Block, Hash, Position};
+use stepwise_types::{Block, Hash, Leg, Position};
 
 /// A job that runs steps ahead ends after this long, so that a proposal does not wait for many.
 const SLICE: Duration = Duration::from_millis(20);
@@ -149,6 +149,8 @@ impl Ahead {
         }
         // Its files may have been damaged since it reported them.
         let reach = self.stager.reach(self.draft.parent()).unwrap_or_default();
+        // Deletions cannot be staged, so they are left to later blocks, which run them under the fuse.
+        let reach = Position { leg: Leg::Deleting, key: Vec::new(), done: 0, ..reach }.min(reach);
         self.advance(machine, |draft| {
             ends.iter().try_for_each(|(end, most_steps)| draft.sweep_to(end.min(&reach), *most_steps))
         })?;

@@ -247,7 +247,8 @@ fn after_a_power_loss_on_all_in_the_middle_of_a_vote_no_block_passes_the_budget(
     lose_power_in_a_vote(true, async |cluster, enactment| {
         cluster.reach(enactment + 4, ALL).await;
         let work = cluster.node(3).work(enactment + 3).unwrap();
-        assert!(work.catching_up && !work.recovery.is_zero(), "{work:?}");
+        let unstaged = 2 * BLOCK_TIME * steps_of(cluster, enactment + 3) / 60;
+        assert!(unstaged > cluster.genesis.params.budget() && work.staging >= unstaged, "{work:?}");
     });
 }
 
@@ -368,8 +369,12 @@ fn a_leader_whose_staged_files_are_lost_after_it_adopted_them_sweeps_none_and_st
         }
         cluster.reach(enactment, ALL).await;
         let header = cluster.node(0).health().header.unwrap();
-        assert!(header.height == enactment && header.sweep_steps == 0, "{header:?}");
+        assert_eq!(header.height, enactment);
         cluster.reach(enactment + 2, ALL).await;
+        // The block has only what all have staged again since, which takes under one unstaged step's time to adopt.
+        for work in ALL.iter().map(|&index| cluster.node(index).work(enactment).unwrap()) {
+            assert!(work.sweep < BLOCK_TIME / 60 && work.recovery.is_zero(), "{work:?}");
+        }
         ALL.iter().for_each(|&index| assert_within_budget(cluster, index, enactment..enactment + 2));
         assert_full_speed(cluster, enactment + 1..enactment + 2);
     });
