@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The pool of 0.8.0](pool-rules.md) forecast what blocks would hold, from the pace's own forecast, and divided that by seven. It needed rounds, urgent places, hastening and a file of shares, and still had five known issues.
+[The pool of 0.8.0](pool-rules.md), which is kept as [an experiment](../../experiments/pool-forecasts), forecast what blocks would hold, from the pace's own forecast, and divided that by seven. It needed rounds, urgent places, hastening and a file of shares, and still had five known issues.
 On 60 machines the median payment took 6 s and the slowest 110. Now a block's limit is replicated state, so the pool can count. [The manual](../../docs/internals/pool.md) has the rules.
 
 ## Why an accepted call runs
@@ -37,6 +37,9 @@ All figures are from the crate's model, which runs up to 300 real queues against
 | Blocks' worth of a burst that is accepted, on 16 whole nodes | Under 3 | Over 10 |
 | Every node is flooded, and f leaders in a row take nothing, on 4, 13 and 60 nodes | Not tested | No accepted call expires |
 
+The same model at half of the bad day's size had 60 nodes, 4,000 Zipf members and blocks of 1.5 times the usual traffic, which doubled for 20 blocks.
+At the worst time the median call waited for 8 blocks and the slowest 11, where the order of arrival gives about 8. All but 14 of 633,600 calls got a 202. A leader was sent up to four blocks' worth.
+
 ## What failed
 
 | Tried | Result |
@@ -47,6 +50,8 @@ All figures are from the crate's model, which runs up to 300 real queues against
 | Claims as late as the proof allows | On four validators a call ran 4 blocks before its expiry. A call now never counts on the last quarter of its life |
 | A member with a queued backlog still gets 202s for ten blocks | Its accepted calls passed its queued ones, and 23 to 209 of those expired after an outage |
 | Only the guarantee protects an accepted call | A validator that backdated one member's flood kept that member's three calls at other nodes waiting. A node now claims a few late calls at once |
+
+Reading the finished code showed one more fault. A peer's label could backdate a call at the node that had accepted it, and so reorder that node's claims. Each claim now keeps its own node's time.
 
 ## What it costs
 
