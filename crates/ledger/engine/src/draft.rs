@@ -55,10 +55,6 @@ pub struct Applied {
     pub calls_weight: u64,
     /// Each transaction's part of that, in order. Pools charge members by it.
     pub weights: Vec<u64>,
-    /// The [common calls](crate::size::in_calls) that its transactions count as. For pacing only.
-    pub common_calls: u64,
-    /// About how many bytes its calls add to the roots and the commit. For pacing only.
-    pub written_bytes: u64,
     /// The calls that succeeded, in order, if the draft was [tracing](Draft::tracing).
     pub trace: Vec<Traced>,
     /// The staged files that the state uses. It must not be committed once one has changed.
@@ -90,25 +86,6 @@ pub struct Unbuilt {
     pub fault: Fault,
     /// The candidates that were in the block by then, or had yet to run.
     pub transactions: Vec<Transaction>,
-}
-
-/// How much a leader lets its block's calls write. No clock shows that while they run, and their weight hardly does.
-#[derive(Clone, Copy, Debug)]
-pub struct WriteLimit {
-    /// The [`Applied::written_bytes`] at which it takes no further call.
-    pub bytes: u64,
-    /// The calls that it takes in any case.
-    pub least_calls: usize,
-}
-
-impl WriteLimit {
-    /// No limit.
-    pub const NONE: Self = Self { bytes: u64::MAX, least_calls: 0 };
-
-    /// Whether a block is full, once so many calls have written so much.
-    pub fn is_reached(&self, calls: usize, bytes: u64) -> bool {
-        calls >= self.least_calls && bytes >= self.bytes
-    }
 }
 
 impl Draft {
@@ -194,11 +171,6 @@ impl Draft {
         self.last().system.code_hash != self.parent.system().code_hash
     }
 
-    /// Whether that code begins a fold.
-    pub fn begins_fold(&self) -> bool {
-        self.enacts() && self.conversion.as_ref().is_some_and(Conversion::folds)
-    }
-
     /// Whether a call or a query waits for the next step, which goes to a large account.
     pub fn is_awaited(&self) -> bool {
         self.last().is_awaited()
@@ -273,19 +245,12 @@ impl Draft {
         candidates: Vec<Transaction>,
         in_time: &(dyn Fn() -> bool + Sync),
     ) -> Result<Proposal, Fault> {
-        self.propose_with_late(
-            steps,
-            time_ms,
-            governance,
-            candidates,
-            iter::empty(),
-            (in_time, WriteLimit::NONE, None),
-        )
-        .map_err(|unbuilt| unbuilt.fault)
+        self.propose_with_late(steps, time_ms, governance, candidates, iter::empty(), (in_time, None))
+            .map_err(|unbuilt| unbuilt.fault)
     }
 
     /// The same as [`Self::propose`]. Once the candidates have run it goes on to each `late` batch, while there is
-    /// room and time. It also stops at a limit on writes, and first runs scheduled calls if they have a share.
+    /// room and time. It first runs scheduled calls if they have a share.
     pub fn propose_with_late(
         &self,
         steps: u32,
@@ -293,7 +258,7 @@ impl Draft {
         governance: Vec<Message>,
         mut candidates: Vec<Transaction>,
         late: impl Iterator<Item = Vec<Transaction>>,
-        limits: (&(dyn Fn() -> bool + Sync), WriteLimit, Option<DueShare<'_>>),
+        limits: (&(dyn Fn() -> bool + Sync), Option<DueShare<'_>>),
     ) -> Result<Proposal, Unbuilt> {
         let mut body = Body::default();
         self.fill(steps, time_ms, governance, (&mut candidates, &mut body), late, limits)
@@ -308,15 +273,14 @@ impl Draft {
         mut governance: Vec<Message>,
         (batch, body): (&mut Vec<Transaction>, &mut Body),
         late: impl Iterator<Item = Vec<Transaction>>,
-        (in_time, write_limit, due): (&(dyn Fn() -> bool + Sync), WriteLimit, Option<DueShare<'_>>),
+        (in_time, due): (&(dyn Fn() -> bool + Sync), Option<DueShare<'_>>),
     ) -> Result<Proposal, Fault> {
         let block_weight = self.last().system.block_weight;
         let wanted = weight::of_typical_transaction(self.parent.rules()).saturating_mul(batch.len() as u64);
         let (steps, intact) = (self.leaving_room(steps, wanted), self.intact_stages());
         let stage = &intact[intact.partition_point(|stage| stage.steps <= steps) - 1];
         let census = self.census();
-        let mut execution =
-            self.execution(stage, time_ms, census.as_deref())?.limited(write_limit).within(self.honest_room);
+        let mut execution = self.execution(stage, time_ms, census.as_deref())?.within(self.honest_room);
         let mut set_aside = Vec::new();
         stage.system.ration_demands(&mut governance);
         body.governance = due.map_or(Ok(Vec::new()), |share| execution.due(share))?;

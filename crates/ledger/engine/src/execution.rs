@@ -2,7 +2,7 @@
 //! drops what is left out here, and a follower refuses a block that holds any such thing.
 
 use crate::{
-    Applied, Fault, MessageError, State, System, WriteLimit,
+    Applied, Fault, MessageError, State, System,
     calls::due::{DueShare, Schedules},
     calls::former_owners::Watch,
     calls::intake::{Fate, Intake, Terms},
@@ -80,12 +80,6 @@ impl<'a> Execution<'a> {
     /// Has the result list what each call writes.
     pub fn tracing(mut self, is_tracing: bool) -> Self {
         self.calls.tally.trace = is_tracing.then(Vec::new);
-        self
-    }
-
-    /// Has a leader's block take no transaction past this limit.
-    pub fn limited(mut self, write_limit: WriteLimit) -> Self {
-        self.intake.write_limit = write_limit;
         self
     }
 
@@ -189,7 +183,6 @@ impl<'a> Execution<'a> {
 
     /// Stores the block's writes and computes its header.
     pub fn finish(self, sweep_steps: u32, time_ms: u64, body: &Body) -> Result<Applied, Fault> {
-        let written_bytes = self.intake.written_bytes(&self.calls.tally);
         let Self { parent, governance, mut system, mut changes, mut calls, intake, .. } = self;
         let (height, calls_weight, trace) = (governance.height, calls.tally.weight, calls.tally.trace.take());
         let (usage, honest_weight) = (calls.tally.usage, calls.tally.honest_weight);
@@ -257,8 +250,6 @@ impl<'a> Execution<'a> {
             usage,
             calls_weight: honest_weight,
             weights: intake.weights,
-            common_calls: crate::size::in_calls(&body.transactions),
-            written_bytes,
             trace: trace.unwrap_or_default(),
             staged: self.staged.clone(),
         })

@@ -16,9 +16,7 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
-use stepwise_engine::{
-    Applied, ApplyError, DueShare, Fault, Signatures, Stager, State, Unbuilt, WriteLimit, weight,
-};
+use stepwise_engine::{Applied, ApplyError, DueShare, Fault, Signatures, Stager, State, Unbuilt, weight};
 use stepwise_types::{Block, Seal};
 
 /// Scheduled calls get one of this many parts of a block, however many payments wait.
@@ -127,12 +125,9 @@ impl Ahead {
         let (limit, waiting) = (parent.limits().calls, transactions.iter().map(weight::least_of).sum());
         let due = DueShare {
             weight: limit / DUE_PARTS + limit.saturating_sub(waiting) / 2,
-            bytes: u64::MAX,
             time_used: &|| (spent().as_nanos() * 2000 / allowed.as_nanos().max(1)) as u64,
         };
-        let limits = |has_due: bool| {
-            (&in_time as &(dyn Fn() -> bool + Sync), WriteLimit::NONE, has_due.then_some(due))
-        };
+        let limits = |has_due: bool| (&in_time as &(dyn Fn() -> bool + Sync), has_due.then_some(due));
         let whole = self.draft.propose_with_late(
             steps,
             time_ms,

@@ -1,7 +1,7 @@
 //! The full trial and the shadow run, on chains without a network.
 
 use serde_json::{Value, json};
-use stepwise_engine::{DueShare, WriteLimit};
+use stepwise_engine::DueShare;
 use stepwise_fixtures::ledger::{Account, Chain, accounts, code, place_hold, release_hold, transfer};
 use stepwise_fixtures::tally::{self, BY_OWNER, POSITION, Tally};
 use stepwise_trial::{Log, Trial, notice};
@@ -412,7 +412,7 @@ fn the_shadow_repeats_scheduled_calls() {
     let mut trial = begin(&mut chain, "marrow-jobs");
 
     let (draft, share) = (chain.state.draft().unwrap(), Some(DueShare::of_weight(0)));
-    let limits = (&(|| true) as _, WriteLimit::NONE, share);
+    let limits = (&(|| true) as _, share);
     let made =
         draft.propose_with_late(1, time_ms, Vec::new(), Vec::new(), std::iter::empty(), limits).unwrap();
     trial.shadow(&chain.state, made.block, &made.applied.receipts.postings);

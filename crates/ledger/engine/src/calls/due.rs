@@ -27,8 +27,6 @@ const SKIP_WEIGHT: u64 = crate::weight::TYPICAL_TRANSACTION;
 pub struct DueShare<'a> {
     /// Their weight.
     pub weight: u64,
-    /// What they write, which comes out of the block's [`WriteLimit`](crate::WriteLimit).
-    pub bytes: u64,
     /// The thousandths of their time that have passed.
     pub time_used: &'a (dyn Fn() -> u64 + Sync),
 }
@@ -36,7 +34,7 @@ pub struct DueShare<'a> {
 impl DueShare<'_> {
     /// A share that only weight limits.
     pub fn of_weight(weight: u64) -> Self {
-        Self { weight, bytes: u64::MAX, time_used: &|| 0 }
+        Self { weight, time_used: &|| 0 }
     }
 }
 
@@ -102,10 +100,8 @@ impl Schedules {
         }
         let (start, parts, mut dues) = (calls.tally.weight, busy.len() as u64, Vec::new());
         for (part, schedule) in (1..).zip(busy) {
-            let has_room = |weight: u64, bytes: u64| {
-                weight - start < share.weight / parts * part
-                    && bytes < share.bytes / parts * part
-                    && (share.time_used)() < 1000 * part / parts
+            let has_room = |weight: u64| {
+                weight - start < share.weight / parts * part && (share.time_used)() < 1000 * part / parts
             };
             dues.push(Cursor::new(schedule, self.time_ms, system).lead(calls, has_room)?);
         }
@@ -130,7 +126,7 @@ impl<'s> Cursor<'s> {
         if self.laps > MAX_LAPS { Ok(None) } else { first_due(calls, &self.schedule, None, self.time_ms) }
     }
 
-    fn lead(mut self, calls: &mut Calls<'_>, has_room: impl Fn(u64, u64) -> bool) -> Result<Due, Fault> {
+    fn lead(mut self, calls: &mut Calls<'_>, has_room: impl Fn(u64) -> bool) -> Result<Due, Fault> {
         let mut due = Due { schedule: self.schedule.number, passed: 0, skipped: Vec::new() };
         // A record gets one try in a block, unless its calls succeed.
         let (mut tried, mut useful_lap) = (BTreeSet::new(), 0);
@@ -148,12 +144,7 @@ impl<'s> Cursor<'s> {
             }
             due.passed += 1;
             let is_full = due.passed == MAX_PASSED || due.skipped.len() == MAX_SKIPPED;
-            if is_full
-                || !has_room(
-                    calls.tally.weight + SKIP_WEIGHT * due.skipped.len() as u64,
-                    calls.tally.written_bytes,
-                )
-            {
+            if is_full || !has_room(calls.tally.weight + SKIP_WEIGHT * due.skipped.len() as u64) {
                 break;
             }
         }

@@ -1,10 +1,10 @@
 //! Which of the offered transactions a block takes. A leader drops the others, and a follower refuses a block that has any.
 
 use super::{BATCH, CALLS_PER_THREAD, Call, Calls, Deferred, Gate, Ran, Tally, held, numbering::Numbering};
-use crate::{Fault, Rejection, State, WriteLimit, weight};
+use crate::{Fault, Rejection, State, weight};
 use rayon::prelude::*;
 use std::{iter, vec};
-use stepwise_state::{Range, hash_each, prefetch};
+use stepwise_state::{hash_each, prefetch};
 use stepwise_types::{Hash, Receipt, Rules, Transaction};
 use stepwise_vm::Runtime;
 
@@ -44,10 +44,7 @@ pub(crate) struct Intake {
     pub receipts: Vec<Receipt>,
     /// The honest weight of each.
     pub weights: Vec<u64>,
-    pub write_limit: WriteLimit,
     transaction_bytes: usize,
-    /// What storing the outcomes of long-lived transactions will write.
-    outcome_bytes: u64,
     payments: Payments,
     /// Whether the block has each of those, by its number.
     has_run: Vec<bool>,
@@ -102,20 +99,7 @@ struct Offer<'o, 't> {
 impl Intake {
     pub fn new() -> Self {
         let (receipts, weights, payments, has_run) = Default::default();
-        Self {
-            receipts,
-            weights,
-            write_limit: WriteLimit::NONE,
-            transaction_bytes: 0,
-            outcome_bytes: 0,
-            payments,
-            has_run,
-        }
-    }
-
-    /// About how many bytes the block adds to the roots and the commit.
-    pub fn written_bytes(&self, tally: &Tally) -> u64 {
-        self.transaction_bytes as u64 + self.outcome_bytes + tally.written_bytes
+        Self { receipts, weights, transaction_bytes: 0, payments, has_run }
     }
 
     /// Offers transactions whose signatures hold, and gives each one's id and fate, as far as it gets. A leader's clock
@@ -269,7 +253,6 @@ impl Gate for Offer<'_, '_> {
         fate.is_ok()
             && !intake.has_run(*payment)
             && intake.transaction_bytes + transaction.encoded_size() <= tally.rules.max_transactions_bytes
-            && !intake.write_limit.is_reached(intake.receipts.len(), intake.written_bytes(tally))
     }
 
     #[inline]
@@ -281,7 +264,6 @@ impl Gate for Offer<'_, '_> {
             None => Err(LeftOut::NoRoom),
             Some(ran) => ran.map_err(LeftOut::Deferred).map(|outcome| {
                 intake.transaction_bytes += transaction.encoded_size();
-                intake.outcome_bytes += transaction.starts.map_or(0, |_| Range::System.page_bytes());
                 intake.has_run.resize(intake.has_run.len().max(payment + 1), false);
                 intake.has_run[payment] = true;
                 intake.weights.push(tally.latest_weight);

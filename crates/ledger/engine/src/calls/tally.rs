@@ -15,7 +15,7 @@ use crate::{
     weight::{self, Usage},
 };
 use std::collections::{BTreeMap, BTreeSet};
-use stepwise_state::{Range, Tree};
+use stepwise_state::Tree;
 use stepwise_types::{Outcome, Rules};
 use stepwise_vm::Signer;
 
@@ -34,8 +34,6 @@ pub(crate) struct Tally {
     pub latest_weight: u64,
     /// The most honest weight that a leader takes.
     pub honest_room: u64,
-    /// About how many bytes they add to the roots and the commit.
-    pub written_bytes: u64,
     /// The large accounts for which calls were left out.
     pub awaited: BTreeSet<String>,
     /// The calls that have succeeded, for a tool that asks.
@@ -66,7 +64,6 @@ impl Tally {
             honest_weight: 0,
             latest_weight: 0,
             honest_room: u64::MAX,
-            written_bytes: 0,
             awaited: BTreeSet::new(),
             trace: None,
             journal: Journal::new(rules),
@@ -125,16 +122,14 @@ impl Tally {
         self.honest_weight += honest_weight;
         self.latest_weight = honest_weight;
         self.usage += usage;
-        self.written_bytes += trail.written_bytes;
         self.journal.push(call.signer, call.text, outcome, postings);
         if *outcome == Outcome::Succeeded {
-            self.written_bytes += books.keep(effects);
+            books.keep(effects);
             if notes.is_some() || self.trace.is_some() {
                 self.note(call, *notes.take().unwrap_or_default());
             }
         }
         if let Some(list) = &mut self.write_list {
-            self.written_bytes += usage.listed * Range::System.page_bytes();
             list.add(listed);
         }
         Ok(Ok(std::mem::replace(ran, Ok(Outcome::Succeeded))))

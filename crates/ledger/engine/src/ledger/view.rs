@@ -8,7 +8,6 @@ use crate::{Fault, item::SETTINGS, migration::fold::Obstacle, registers::Books, 
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::borrow::Cow;
-use stepwise_state::Range;
 use stepwise_vm::{
     Abort, Block, PlaceRef,
     abi::{Register, Request},
@@ -49,8 +48,6 @@ pub(crate) enum Stopped {
 #[derive(Default)]
 pub(crate) struct Trail {
     pub usage: Usage,
-    /// About how many bytes its writes add to the roots and the commit.
-    pub written_bytes: u64,
     steps: SmallVec<[Step; 4]>,
     /// The bodies that it has replaced.
     bodies: SmallVec<[u8; 128]>,
@@ -92,7 +89,6 @@ impl Trail {
             }
         }
         self.usage = Usage { header_writes: 0, entry_writes: 0, written_bytes: 0, ..self.usage };
-        self.written_bytes = 0;
     }
 
     /// The same for its charges too, so that it leaves no trace.
@@ -135,8 +131,7 @@ impl<'a, R: Reach> View<'a, R> {
     ) -> Result<(), Stopped> {
         // Overwriting converts first.
         let (number, part) = self.locate(place.account.as_bytes(), place.entry)?;
-        let (account, Trail { usage, written_bytes, steps, bodies }) =
-            (self.reach.account(number), &mut self.trail);
+        let (account, Trail { usage, steps, bodies }) = (self.reach.account(number), &mut self.trail);
         let (slot, bytes) = (account.slot(part), body.map_or(0, <[u8]>::len) as u64);
         let (old, was_written) = (usable(slot, place.account)?, slot.is_written);
         replaces(number, old);
@@ -146,11 +141,6 @@ impl<'a, R: Reach> View<'a, R> {
         usage.written_bytes += bytes;
         if !was_written {
             *if part.is_some() { &mut usage.entry_writes } else { &mut usage.header_writes } += 1;
-            // The first write to an item changes its page. In a fold, that to an old account stores its entries too.
-            let folded = account.entries.as_ref().filter(|_| self.stored.folds() && !account.is_written());
-            *written_bytes += if part.is_some() { Range::Entries } else { Range::Headers }.page_bytes()
-                + bytes
-                + folded.map_or(0, |it| it.restructured.written_bytes());
             account.set_written(part, true);
         }
         account.slot_mut(part).set(body);

@@ -200,22 +200,17 @@ impl Books {
         Ok((weight, failure))
     }
 
-    /// Makes a call's changes. Gives about how many bytes they add to the roots and the commit.
+    /// Makes a call's changes.
     #[inline]
-    pub fn keep(&mut self, effects: &Effects) -> u64 {
-        let mut bytes = 0;
+    pub fn keep(&mut self, effects: &Effects) {
         for (effect, [key, amount, id]) in effects.changes() {
             let line = self.cells.entry(Key::from_slice(key)).or_default();
-            // The cells of a sum mostly share their pages.
-            let page = Range::Cells.page_bytes() / if effect == Effect::List { 1 } else { 8 };
-            bytes += if line.added.is_none() { page } else { 0 };
             line.added = Some(line.added.unwrap_or_default().wrapping_add(decode_amount(amount)));
             if effect == Effect::List && self.listed.insert(Key::from_slice(key)) {
                 let id = String::from_utf8_lossy(id).into_owned();
                 self.ids.insert(Key::from_slice(&account_key(&id).0[..ACCOUNT_BYTES]), id);
             }
         }
-        bytes
     }
 
     /// Answers a module's read, and gives its weight.

@@ -12,7 +12,6 @@ pub use prices::PRICES;
 pub use usage::{Usage, least_of};
 
 use crate::{Fault, State};
-use stepwise_state::Range;
 use stepwise_types::{Rules, governance::Ceiling};
 
 /// Gas that weighs one unit.
@@ -83,9 +82,6 @@ pub const TYPICAL_ENTRY: u64 = 1_000;
 
 /// A plain transfer between two cold accounts, under the protocol that weighs it most.
 pub const TYPICAL_TRANSACTION: u64 = 55_000;
-
-/// What it writes: its own bytes, and two pages of headers. For pacing only.
-pub const TYPICAL_WRITTEN_BYTES: u64 = 512 + 2 * Range::Headers.page_bytes();
 
 /// The weight of such a transfer under `rules`. A leader reserves this much for each candidate.
 pub fn of_typical_transaction(rules: &Rules) -> u64 {

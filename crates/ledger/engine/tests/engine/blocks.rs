@@ -6,8 +6,8 @@ use std::{
     time::Duration,
 };
 use stepwise_engine::{
-    ApplyError, Rejection, WriteLimit,
-    weight::{TYPICAL_TRANSACTION, TYPICAL_WRITTEN_BYTES, of_typical_transaction},
+    ApplyError, Rejection,
+    weight::{TYPICAL_TRANSACTION, of_typical_transaction},
 };
 use stepwise_fixtures::ledger::*;
 use stepwise_types::{
@@ -236,28 +236,6 @@ fn a_leader_stops_for_good_once_it_was_out_of_time() {
 }
 
 #[test]
-fn a_leader_stops_once_its_calls_have_written_as_much_as_it_allows() {
-    let mut chain = Chain::with_params(&accounts(2000, 0), Params::for_devnet(Duration::from_secs(6), 1));
-    let pay = |index| transfer(&format!("a{index}"), &format!("a{}", 1000 + index), 1);
-    let transfers = Vec::from_iter((0..1000).map(|index| chain.sign(&pay(index))));
-    let holds = Vec::from_iter((0..1000).map(|index| chain.sign(&place_hold(&format!("a{index}"), 7, 1))));
-    let mut draft = chain.state.draft().unwrap();
-    let mut taken = |calls: &[Transaction], least_calls| {
-        let limit = WriteLimit { bytes: 1000 * TYPICAL_WRITTEN_BYTES, least_calls };
-        let late = [calls[500..].to_vec()].into_iter();
-        let led = draft
-            .propose_with_late(0, 0, Vec::new(), calls[..500].to_vec(), late, (&|| true, limit, None))
-            .unwrap();
-        assert_eq!(draft.apply(&led.block).unwrap().written_bytes, led.applied.written_bytes);
-        assert!(calls.starts_with(&led.block.body.transactions) && led.set_aside.is_empty());
-        led.block.body.transactions.len()
-    };
-    assert_eq!(taken(&transfers, 0), 1000);
-    assert!((125..150).contains(&taken(&holds, 0)));
-    assert_eq!(taken(&holds, 600), 600);
-}
-
-#[test]
 fn late_calls_join_a_block_as_if_they_had_been_offered_at_once() {
     let mut chain = Chain::with_params(&accounts(300, 0), Params::for_devnet(Duration::from_secs(6), 1));
     chain.prepare("marrow-v2");
@@ -267,17 +245,7 @@ fn late_calls_join_a_block_as_if_they_had_been_offered_at_once() {
     let in_parts = |in_time: &(dyn Fn() -> bool + Sync)| {
         // The batches overlap, and so repeat some calls.
         let late = [&calls[190..600], &calls[590..]].map(<[_]>::to_vec).into_iter();
-        draft
-            .propose_with_late(
-                0,
-                0,
-                Vec::new(),
-                calls[..200].to_vec(),
-                late,
-                (in_time, WriteLimit::NONE, None),
-            )
-            .unwrap()
-            .block
+        draft.propose_with_late(0, 0, Vec::new(), calls[..200].to_vec(), late, (in_time, None)).unwrap().block
     };
     assert_eq!(in_parts(&|| false).body.transactions, calls[..200]);
     let block = in_parts(&|| true);
@@ -325,15 +293,4 @@ fn a_leader_that_is_out_of_time_takes_few_dear_calls() {
         chain.state.draft().unwrap().propose(0, 0, Vec::new(), holds.clone(), &|| false).unwrap().block;
     assert!(!late.body.transactions.is_empty() && late.header.weight < 500 * TYPICAL_TRANSACTION);
     assert_eq!(chain.finalize(chain.propose(0, Vec::new(), holds).block), vec![Outcome::Succeeded; 200]);
-}
-
-#[test]
-fn a_long_call_counts_as_several_so_that_it_does_not_make_common_ones_seem_dear() {
-    let mut chain = Chain::with_params(&accounts(2, 0), Params::for_devnet(Duration::from_secs(6), 1));
-    let hold = json!({"place_hold": {"account": "a0", "hold": 1, "amount": 1, "memo": "m".repeat(16_000)}});
-    let mut calls =
-        Vec::from([transfer("a0", "a1", 1), hold, transfer("a0", "a1", 1)].map(|it| chain.sign(&it)));
-    assert_eq!(chain.propose(0, Vec::new(), calls.clone()).applied.common_calls, 15);
-    stepwise_engine::size::truncate(&mut calls, 14);
-    assert_eq!(calls.len(), 2);
 }

@@ -1,10 +1,7 @@
 //! Scheduled calls: what a leader runs, and what a follower refuses.
 
 use serde_json::{Value, json};
-use stepwise_engine::{
-    ApplyError, DueShare, WriteLimit,
-    weight::{TYPICAL_TRANSACTION, TYPICAL_WRITTEN_BYTES},
-};
+use stepwise_engine::{ApplyError, DueShare, weight::TYPICAL_TRANSACTION};
 use stepwise_fixtures::ledger::{Account, Chain, accounts, release_hold, transfer};
 use stepwise_types::{
     Block, Outcome, Phase,
@@ -41,10 +38,7 @@ fn propose(chain: &mut Chain, after_ms: u64, share: u64, calls: &[Value]) -> Blo
     draft.step().unwrap();
     let share = Some(DueShare::of_weight(share * TYPICAL_TRANSACTION));
     let (time_ms, late) = (CUT_OFF_MS + after_ms, std::iter::empty());
-    draft
-        .propose_with_late(1, time_ms, Vec::new(), calls, late, (&|| true, WriteLimit::NONE, share))
-        .unwrap()
-        .block
+    draft.propose_with_late(1, time_ms, Vec::new(), calls, late, (&|| true, share)).unwrap().block
 }
 
 /// Finalizes such a block, and gives each schedule that ran with the records that it passed.
@@ -144,27 +138,6 @@ fn scheduled_calls_in_a_migration_equal_the_offline_run() {
     while !run(chain, 99, 60, &[]).is_empty() {}
     assert_eq!(fees(chain), "260");
     assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
-}
-
-#[test]
-fn scheduled_calls_leave_payments_their_part_of_the_write_limit() {
-    let chain = &mut upgraded(&accounts(300, 0), &[]);
-    place_holds(chain, 200);
-    let payments = Vec::from_iter((0..100).map(|at| chain.sign(&transfer(&format!("a{at}"), "a299", 1))));
-    let limit = WriteLimit { bytes: 1000 * TYPICAL_WRITTEN_BYTES, least_calls: 5 };
-    let share = DueShare { bytes: limit.bytes / 2, ..DueShare::of_weight(500 * TYPICAL_TRANSACTION) };
-    let (draft, late) = (chain.state.draft().unwrap(), std::iter::empty());
-    let led = draft.propose_with_late(
-        0,
-        CUT_OFF_MS + 999,
-        Vec::new(),
-        payments,
-        late,
-        (&|| true, limit, Some(share)),
-    );
-    let block = led.unwrap().block;
-    assert!((20..200).contains(&block.body.due_calls()), "{}", block.body.due_calls());
-    assert_eq!(chain.finalize(block).len(), 100);
 }
 
 #[test]

@@ -366,19 +366,6 @@ fn the_records_of_a_job_are_pinned() {
 }
 
 #[test]
-fn a_call_counts_as_writing_the_entries_of_each_account_that_it_folds() {
-    let holds = |index: usize| if index < 2 { vec![1; 15] } else { Vec::new() };
-    let mut chain = before("marrow-v3", &Vec::from_iter((0..4).map(|it| (format!("a{it}"), 99, holds(it)))));
-    assert!(chain.state.draft().unwrap().begins_fold());
-    let [bare, once, twice] = [(2, 1), (0, 1), (0, 2)].map(|(from, count)| {
-        let call = transfer(&format!("a{from}"), &format!("a{}", from + 1), 1);
-        let calls = Vec::from_iter((0..count).map(|_| chain.sign(&call)));
-        chain.propose(0, Vec::new(), calls).applied.written_bytes
-    });
-    assert!(bare < 4096 && once > bare + 2 * (16 << 10) && twice < once + 512, "{bare} {once} {twice}");
-}
-
-#[test]
 fn a_leader_that_is_out_of_time_converts_few_of_the_accounts_that_its_candidates_name() {
     let heavy = Vec::from_iter((0..2000).map(|index| (format!("a{index}"), 9, vec![1; 15])));
     let mut chain = before("marrow-v3", &heavy);

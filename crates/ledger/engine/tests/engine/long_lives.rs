@@ -75,14 +75,6 @@ fn a_life_must_be_signed_within_the_limit_and_known_to_the_protocol() {
 }
 
 #[test]
-fn its_outcome_counts_among_what_a_block_writes() {
-    let mut chain = Chain::new(&accounts(2, 0));
-    let payments = [chain.sign(&transfer("a0", "a1", 1)), sign(&mut chain, 1, 5000, 1)];
-    let [brief, long] = payments.map(|it| chain.propose(0, Vec::new(), vec![it]).applied.written_bytes);
-    assert!(long >= brief + Range::System.page_bytes(), "{brief} {long}");
-}
-
-#[test]
 fn a_long_lived_call_weighs_its_outcome() {
     for (protocol, outcome) in [(4, 0), (5, weight::OUTCOME)] {
         let mut chain = Chain::on_protocol(protocol, &accounts(2, 0));

@@ -4,9 +4,9 @@ use super::{commit::Commits, jobs::Jobs, warm::Warmth};
 use crate::{chain::Chain, env::Env, life::Life};
 use futures::{FutureExt, future::join};
 use std::sync::Arc;
-use stepwise_engine::{State, size};
+use stepwise_engine::{State, weight};
 use stepwise_producer::{Answer, Disagreement, Request};
-use stepwise_types::{Block, Seal};
+use stepwise_types::{Block, Seal, capacity::STANDARD_TRANSFER};
 
 /// Downloading blocks of so many calls takes the processor from one that runs.
 const LARGE_CALLS: u64 = 1024;
@@ -97,7 +97,8 @@ impl Finalizer {
         mut next: impl Future<Output = T> + Unpin,
     ) -> Option<T> {
         let replaying = self.replaying.lock().await;
-        if size::in_calls(&block.body.transactions) < LARGE_CALLS {
+        if block.body.transactions.iter().map(weight::least_of).sum::<u64>() < LARGE_CALLS * STANDARD_TRANSFER
+        {
             let (is_held, fetched) =
                 join(self.finalize(Arc::new(block), seal).inspect(|_| drop(replaying)), next).await;
             return is_held.then_some(fetched);

@@ -26,12 +26,6 @@ impl Restructured {
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty() && self.old_keys.is_empty()
     }
-
-    /// About how many bytes storing it writes: the entries, and the page that they go into.
-    pub fn written_bytes(&self) -> u64 {
-        let entries: usize = self.entries.iter().map(|(key, value)| key.len() + value.len()).sum();
-        if self.is_empty() { 0 } else { entries as u64 + Range::Entries.page_bytes() }
-    }
 }
 
 /// Why an old item cannot be used yet.
