@@ -114,6 +114,15 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [rereading-staged-bytes.md](decisions/rereading-staged-bytes.md) | Read staged bytes again before a checkpoint saves them |
 | [list-of-writes.md](decisions/list-of-writes.md) | List writes in the state during a correction, so that it needs no hold |
 | [nothing-guessed-at-a-founding.md](decisions/nothing-guessed-at-a-founding.md) | Have users name a file's escapes, and let a genesis start held |
+| [tiles.md](decisions/tiles.md) | Keep the headers as the trie's own leaves of 4 KiB, and change them in place |
+| [one-pass.md](decisions/one-pass.md) | Give each call its turn at each account, in place of guessing and settling |
+| [no-forecasts.md](decisions/no-forecasts.md) | Give blocks fixed limits, and move the cursor by what validators report as staged |
+| [reservations.md](decisions/reservations.md) | Make a 202 a reservation in a block of known weight |
+| [convert-once.md](decisions/convert-once.md) | End a chunk at a key, and the design of a saved second tree |
+| [reading-ahead-in-a-fold.md](decisions/reading-ahead-in-a-fold.md) | Keep a fold's payments off the disk inside their block |
+| [cheap-trial.md](decisions/cheap-trial.md) | Convert in runs in the trial, and check the stored bytes |
+| [own-ledger.md](decisions/own-ledger.md) | Start a chain on one's own rules, and check each imported record by exporting it again |
+| [one-command-for-an-upgrade.md](decisions/one-command-for-an-upgrade.md) | Carry out the runbook from a folder of steps that are safe to repeat |
 
 ## Measurements
 
@@ -140,6 +149,8 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [cost-of-the-reserve.md](decisions/cost-of-the-reserve.md) | What the reserve, and downloads in turn, cost |
 | [cost-of-the-margin.md](decisions/cost-of-the-margin.md) | What the margin, the lists of owners and the guards against panics cost |
 | [cost-of-0.8.md](decisions/cost-of-0.8.md) | What 0.8.0's fixes cost in capacity, memory and availability |
+| [cost-of-the-door.md](decisions/cost-of-the-door.md) | What a call costs before its block |
+| [comparing-records-costs-the-modules-time.md](decisions/comparing-records-costs-the-modules-time.md) | A full comparison of records costs what the modules take |
 
 ## Trials, reviews and verdicts
 
@@ -267,26 +278,26 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k145-swept-passes-the-ceiling.md](bugs/budget/k145-swept-passes-the-ceiling.md) | `swept` rose by more than the ceiling (no bug) |
 | [k150-several-steps-that-cannot-be-staged.md](bugs/budget/k150-several-steps-that-cannot-be-staged.md) | A leader took more steps that cannot be staged than a returning validator could run |
 | [late-commits-after-a-restart.md](bugs/budget/late-commits-after-a-restart.md) | A restarted validator can commit nothing for 5 s, while it votes (open) |
-| [lightened-step.md](bugs/budget/lightened-step.md) | A step that counts as staged can convert in its block (open) |
+| [lightened-step.md](bugs/budget/lightened-step.md) | A step that counts as staged can convert in its block |
 | [long-absence.md](bugs/budget/long-absence.md) | A validator that was away for over 32 blocks replayed them over its budget |
 | [long-lived-ids-slow-every-later-block.md](bugs/budget/long-lived-ids-slow-every-later-block.md) | Long-lived ids slowed every later block (K135) |
 | [lost-staging.md](bugs/budget/lost-staging.md) | A restart loses staged work, and the next blocks pass the budget (not fixed, but no longer counted) |
 | [lying-leader.md](bugs/budget/lying-leader.md) | A lying leader forced overruns in its turns (open in part) |
-| [many-return.md](bugs/budget/many-return.md) | Validators exceed the budget while hundreds of others reconnect (open) |
+| [many-return.md](bugs/budget/many-return.md) | Validators exceed the budget while hundreds of others reconnect |
 | [merge-under-a-low-ceiling.md](bugs/budget/merge-under-a-low-ceiling.md) | Under a low ceiling, the merge of a new index was not staged |
 | [needless-wait-for-staging.md](bugs/budget/needless-wait-for-staging.md) | A returning validator waited for staging in a block that it could have swept |
 | [new-holds-starve-the-sweep.md](bugs/budget/new-holds-starve-the-sweep.md) | New holds keep a migration with a low ceiling from ending |
 | [newcomer-in-a-migration.md](bugs/budget/newcomer-in-a-migration.md) | A slow newcomer waits for staging before it has a seat (open) |
 | [own-commit-spoils-staging.md](bugs/budget/own-commit-spoils-staging.md) | A node's own commit can cost it all that it has staged (open) |
 | [pace-under-churn.md](bugs/budget/pace-under-churn.md) | Constant restarts slow the sweep and payments more than they should |
-| [payday-backlog.md](bugs/budget/payday-backlog.md) | A backlog never drains beside a slow validator (open) |
+| [payday-backlog.md](bugs/budget/payday-backlog.md) | A backlog never drains beside a slow validator |
 | [replay-after-sample.md](bugs/budget/replay-after-sample.md) | A returning validator passes its budget in the block after it has timed a download (open) |
 | [replay-overruns-after-absence.md](bugs/budget/replay-overruns-after-absence.md) | Full blocks had too little margin on any machine (fixed for fast ones) |
 | [retry-behind-jobs.md](bugs/budget/retry-behind-jobs.md) | After a repair, large accounts kept a fold from being staged |
 | [seeds-of-the-new-pace.md](bugs/budget/seeds-of-the-new-pace.md) | What new seeds found in the new pace |
 | [short-pause-in-fold.md](bugs/budget/short-pause-in-fold.md) | A short pause in a migration made later blocks overrun |
 | [short-replay-is-never-skipped.md](bugs/budget/short-replay-is-never-skipped.md) | With short blocks, a restored validator can miss its deadline (open) |
-| [slow-replay.md](bugs/budget/slow-replay.md) | A slow validator passes its budget in full blocks that it missed (open) |
+| [slow-replay.md](bugs/budget/slow-replay.md) | A slow validator passes its budget in full blocks that it missed |
 | [slower-validator-overruns.md](bugs/budget/slower-validator-overruns.md) | A much slower validator overruns, and refuses clients in a migration (open) |
 | [step-that-cannot-be-staged.md](bugs/budget/step-that-cannot-be-staged.md) | A very expensive step that could not be staged passed the budget |
 | [wrong-limiter.md](bugs/budget/wrong-limiter.md) | The status named the wrong limit on the pace, or none |
@@ -734,7 +745,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [shorter-blocks-leave-nodes-syncing.md](bugs/operations/shorter-blocks-leave-nodes-syncing.md) | After blocks got shorter, nodes refused clients until they restarted |
 | [silent-bucket-stops-feed.md](bugs/operations/silent-bucket-stops-feed.md) | Two unanswered requests to the bucket stopped the live feed |
 | [slow-start-is-killed.md](bugs/operations/slow-start-is-killed.md) | systemd could kill a node that started slowly |
-| [start-flushes-whole-filesystem.md](bugs/operations/start-flushes-whole-filesystem.md) | A starting node flushes its whole filesystem (open) |
+| [start-flushes-whole-filesystem.md](bugs/operations/start-flushes-whole-filesystem.md) | A starting node flushes its whole filesystem |
 | [stranger-takes-every-tls-connection.md](bugs/operations/stranger-takes-every-tls-connection.md) | One address with no valid certificate shut every member out |
 | [three-members-fill-a-lane.md](bugs/operations/three-members-fill-a-lane.md) | Three members could take all of a lane |
 | [time-left-misleads.md](bugs/operations/time-left-misleads.md) | The time left in a fold was over 100 times too long, and then far too short |
@@ -766,8 +777,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k121-accepted-sleepers.md](bugs/pool/k121-accepted-sleepers.md) | An accepted call expires while it sleeps (fixed in part) |
 | [k124-accepted-near-expiry.md](bugs/pool/k124-accepted-near-expiry.md) | A payment that was accepted with one or two blocks left expired |
 | [k126-shares-after-a-restart.md](bugs/pool/k126-shares-after-a-restart.md) | A node that restarted in a flood took it for the usual volume (fixed in part) |
-| [k139-shares-by-size.md](bugs/pool/k139-shares-by-size.md) | A flood of heavy calls delays other members (open) |
-| [k140-uneven-waits.md](bugs/pool/k140-uneven-waits.md) | In a backlog some payments wait far longer than others (open) |
+| [k139-shares-by-size.md](bugs/pool/k139-shares-by-size.md) | A flood of heavy calls delays other members |
+| [k140-uneven-waits.md](bugs/pool/k140-uneven-waits.md) | In a backlog some payments wait far longer than others |
 | [known27-demands-delay-payment.md](bugs/pool/known27-demands-delay-payment.md) | Unsigned demands made a payment wait |
 | [known37-relay-starts-over.md](bugs/pool/known37-relay-starts-over.md) | A follower's relay started over at any 429 |
 | [large-calls-delay-other-members.md](bugs/pool/large-calls-delay-other-members.md) | One member's flood delayed the others |
