@@ -163,7 +163,7 @@ impl<'a> Execution<'a> {
         self.calls.tally.awaited.iter().cloned().map(|account| self.system.ask_for(account)).collect()
     }
 
-    /// Adds the block's transactions, whose signatures hold, and gives each one's id and fate. It stops when `goes_on`
+    /// Adds the block's transactions, whose signatures hold, as [`Intake::offer`] does. It stops when `goes_on`
     /// says so of a fate, or once a leader is no longer `in_time`.
     pub fn transactions(
         &mut self,
@@ -195,8 +195,9 @@ impl<'a> Execution<'a> {
             WriteList::record(calls.tally.write_list.take(), &mut changes, self.stored.tree, &system)?;
         }
         let Stored { tree: swept, conversion, step_weight, .. } = self.stored;
-        let (written, (body_hash, receipts_hash)) =
-            rayon::join(|| calls.finish(), || (body.hash(), receipts_hash(&receipts)));
+        let of_receipts = || (receipts_hash(&receipts), parent.recent.after(height, &receipts));
+        let ((body_hash, (receipts_hash, recent)), written) =
+            rayon::join(|| rayon::join(|| body.hash(), of_receipts), || calls.finish());
         let mut written = written?;
 
         if let Some(handovers) = conversion.and_then(|it| Handovers::of(it, swept, step_weight)) {
@@ -216,8 +217,8 @@ impl<'a> Execution<'a> {
             migration.enter(&mut written.tree, written.entering.into())?;
             migration.settle(height);
         }
-        let by_identity =
-            crate::calls::long_lived::record(&mut changes, parent, &body.transactions, &receipts)?;
+        let with_outcomes = if usage.outcomes > 0 { &body.transactions[..] } else { &[] };
+        let by_identity = crate::calls::long_lived::record(&mut changes, parent, with_outcomes, &receipts)?;
         if system.rules().lists_past_code && system.code_hash != parent.system().code_hash {
             changes.past_code(&parent.system().code_hash);
         }
@@ -240,7 +241,7 @@ impl<'a> Execution<'a> {
             weight: self.sweep_weight + calls_weight,
             migration: system.progress(),
         };
-        let state = parent.child(tree, header, system, &receipts, by_identity)?;
+        let state = parent.child(tree, header, system, recent, by_identity)?;
         Ok(Applied {
             state,
             receipts,

@@ -179,12 +179,10 @@ impl State {
         tree: Tree,
         header: Header,
         system: System,
-        receipts: &[Receipt],
+        recent: Recent,
         by_identity: Vec<Receipt>,
     ) -> Result<Self, Fault> {
         let long_lives = LongLives::after(&tree, header.height, by_identity)?;
-        let mut recent = Recent::clone(&self.recent);
-        recent.add(header.height, receipts);
         let has_decided = system.ballots.sequence > self.system.ballots.sequence;
         let members = if has_decided { records::members(&tree)? } else { self.members.clone() };
         let params = Arc::new(system.params_after(&self.genesis.params, header.height));

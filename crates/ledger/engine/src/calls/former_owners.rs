@@ -36,7 +36,8 @@ pub(crate) struct Rewritten {
 fn may_name_another_key(old: &[u8], new: &[u8]) -> bool {
     let is_same = |(old, new): &(&u8, &u8)| old == new;
     let kept = if old.len() == new.len() {
-        old.iter().zip(new).filter(is_same).count()
+        // A checked sum would compare the bytes one at a time.
+        old.iter().zip(new).fold(0u32, |kept, pair| kept.wrapping_add(is_same(&pair).into())) as usize
     } else {
         old.iter().zip(new).take_while(is_same).count()
             + old.iter().rev().zip(new.iter().rev()).take_while(is_same).count()

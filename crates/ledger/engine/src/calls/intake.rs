@@ -102,7 +102,8 @@ impl Intake {
         Self { receipts, weights, transaction_bytes: 0, payments, has_run }
     }
 
-    /// Offers transactions whose signatures hold, and gives each one's id and fate, as far as it gets. A leader's clock
+    /// Offers transactions whose signatures hold, and gives each one's id and fate, as far as it gets. A follower
+    /// is given only those that are left out. A leader's clock
     /// is first asked after the first batch or the weight of [`UNTIMED_CALLS`], whichever ends sooner.
     pub fn offer(
         &mut self,
@@ -127,7 +128,7 @@ impl Intake {
             intake: self,
             terms,
             candidates: Vec::new().into_iter(),
-            fates: Vec::with_capacity(transactions.len()),
+            fates: Vec::with_capacity(terms.in_time.map_or(0, |_| transactions.len())),
             untimed: terms.due_weight + untimed_weight(rules),
             folds: calls.ledger.stored().folds(),
         };
@@ -206,7 +207,8 @@ impl<'t> Batch<'t> {
         for (Candidate { transaction, id, payment, fate }, call) in candidates.iter_mut().zip(&mut calls) {
             let known = payments.names.len();
             if fate.is_ok() {
-                *payment = payments.number(parent.second_name(transaction).unwrap_or(*id));
+                let identity = call.is_long_lived.then(|| parent.second_name(transaction)).flatten();
+                *payment = payments.number(identity.unwrap_or(*id));
             }
             call.is_expected = payments.names.len() > known;
         }
@@ -217,11 +219,9 @@ impl<'t> Batch<'t> {
 impl Payments {
     #[inline]
     fn number(&mut self, name: Hash) -> usize {
-        self.numbers.find(&name.0, |at| &self.names[at].0).unwrap_or_else(|| {
-            self.names.push(name);
-            self.numbers.insert(self.names.len() - 1, |at| &self.names[at].0);
-            self.names.len() - 1
-        })
+        let number = self.numbers.number(&name.0, self.names.len(), |at| &self.names[at].0);
+        self.names.extend((number == self.names.len()).then_some(name));
+        number
     }
 }
 
@@ -271,7 +271,7 @@ impl Gate for Offer<'_, '_> {
             }),
         });
         let goes_on = (self.terms.goes_on)(&fate) && (tally.weight < self.untimed || self.is_in_time());
-        self.fates.push((id, fate));
+        self.fates.extend((self.terms.in_time.is_some() || fate.is_err()).then_some((id, fate)));
         goes_on
     }
 }

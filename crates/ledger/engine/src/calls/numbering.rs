@@ -21,11 +21,12 @@ impl Numbering {
         found.map(|number| *number as usize)
     }
 
-    /// Adds a number whose key it lacks.
+    /// A key's number. One that it lacks gets the `next`, for which the caller must then hold it.
     #[inline]
-    pub fn insert<'k>(&mut self, number: usize, key_of: impl Fn(usize) -> &'k [u8]) {
-        let hash = |number: &u32| self.hasher.hash_one(key_of(*number as usize));
-        self.numbers.insert_unique(hash(&(number as u32)), number as u32, hash);
+    pub fn number<'k>(&mut self, key: &[u8], next: usize, key_of: impl Fn(usize) -> &'k [u8]) -> usize {
+        let (is_it, hash) =
+            (|it: &u32| key_of(*it as usize) == key, |it: &u32| self.hasher.hash_one(key_of(*it as usize)));
+        *self.numbers.entry(self.hasher.hash_one(key), is_it, hash).or_insert(next as u32).get() as usize
     }
 
     pub fn remove(&mut self, number: usize, key: &[u8]) {

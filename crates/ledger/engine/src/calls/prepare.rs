@@ -2,11 +2,15 @@
 
 use crate::{Fault, item::SETTINGS, ledger::Ledger};
 use smallvec::SmallVec;
+use stepwise_state::prefetch;
 use stepwise_types::Transaction;
 use stepwise_vm::{Instance, Places, Signer};
 
 /// About this many entries are read before any is weighed. Each has up to 64 KiB.
 const ENTRIES_AT_ONCE: usize = 1024;
+
+/// The processor loads this many calls ahead, which another core has prepared.
+const AHEAD: usize = 8;
 
 /// A call, and what it says that it will touch.
 pub(crate) struct Call<'c> {
@@ -50,7 +54,9 @@ impl<'c> Call<'c> {
 pub(super) fn load(ledger: &mut Ledger<'_>, calls: &mut [Call<'_>], most: u64) -> Result<usize, Fault> {
     // How many accounts have a number after each call, and which calls name an entry.
     let (mut ends, mut with_entries) = (Vec::with_capacity(calls.len()), Vec::new());
-    for (index, Call { places, accounts, is_expected, .. }) in calls.iter_mut().enumerate() {
+    for index in 0..calls.len() {
+        calls.get(index + AHEAD).inspect(|later| prefetch(*later));
+        let Call { places, accounts, is_expected, .. } = &mut calls[index];
         accounts.clear();
         for (id, entry) in places.names().filter(|_| *is_expected) {
             let number = ledger.reach.number(id);

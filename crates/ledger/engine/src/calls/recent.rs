@@ -52,6 +52,13 @@ impl Recent {
         self.0.get(&expires).is_some_and(|lists| lists.iter().any(|list| list.contains(id)))
     }
 
+    /// A fork with those receipts [added](Self::add).
+    pub fn after(&self, height: Height, receipts: &[Receipt]) -> Self {
+        let mut fork = self.clone();
+        fork.add(height, receipts);
+        fork
+    }
+
     /// Adds the receipts of block `height`, and forgets what no later block could run.
     pub fn add(&mut self, height: Height, receipts: &[Receipt]) {
         // Only a long-lived transaction expires later, and its outcome is in the state.

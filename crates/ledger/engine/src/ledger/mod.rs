@@ -25,6 +25,9 @@ use stepwise_vm::{
     abi::{Ask, Listed, Register, Request},
 };
 
+/// What a header is taken to weigh before any is loaded. A large one does, or an account that a fold converts.
+const UNKNOWN_WEIGHT: u64 = 1 << 16;
+
 /// An item's body.
 pub(crate) type Body = SmallVec<[u8; 64]>;
 
@@ -47,6 +50,8 @@ pub(crate) struct Touched {
     numbers: Numbering,
     /// Shorter than `ids` until [`Ledger::load_headers`].
     accounts: Vec<Shared>,
+    /// What a header weighed on average in the latest load, once there was one.
+    usual_weight: Option<u64>,
     pub books: Books,
 }
 
@@ -128,11 +133,11 @@ impl Touched {
     /// An account's number. One that is new must be [loaded](Ledger::load_headers) before any call runs.
     #[inline]
     pub fn number(&mut self, id: &[u8]) -> u32 {
-        self.number_of(id).unwrap_or_else(|| {
+        let number = self.numbers.number(id, self.ids.len(), |at| &self.ids[at]);
+        if number == self.ids.len() {
             self.ids.push(Id::from_slice(id));
-            self.numbers.insert(self.ids.len() - 1, |at| &self.ids[at]);
-            self.ids.len() as u32 - 1
-        })
+        }
+        number as u32
     }
 
     #[inline]
@@ -147,12 +152,14 @@ impl Touched {
             &self.ids[known..],
             &mut self.accounts[known..],
             least.saturating_sub(known),
-            most,
+            [most, self.usual_weight.unwrap_or(UNKNOWN_WEIGHT)],
         );
         let end = known + loaded.as_ref().map_or(0, |(count, _)| *count);
         self.accounts.truncate(end);
         (end..).zip(self.ids.drain(end..)).for_each(|(number, id)| self.numbers.remove(number, &id));
-        Ok(loaded?.1)
+        let (count, weight) = loaded?;
+        self.usual_weight = weight.checked_div(count as u64).or(self.usual_weight);
+        Ok(weight)
     }
 }
 

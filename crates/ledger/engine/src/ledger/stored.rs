@@ -14,11 +14,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use stepwise_state::{Range, Tree, hash_each};
 use stepwise_types::{Hash, Layout};
 
-/// Fewer items than this are not worth handing to another thread. In a fold, a thread takes no more accounts at a time.
+/// Fewer items than this are not worth handing to another thread.
 const PARALLEL_ITEMS: usize = 64;
 
-/// A thread reads at most this many headers before it weighs any. Each may have 64 KiB.
-const HEADERS_PER_READ: usize = 512;
+/// A thread reads so many headers before it weighs any: the heavier they usually are, the fewer. Each may have 64 KiB.
+const FEWEST_HEADERS: usize = 32;
+const MOST_HEADERS: usize = 1024;
 
 /// Stored accounts, and the means to bring them to the current layout.
 #[derive(Clone, Copy)]
@@ -56,10 +57,11 @@ impl Stored<'_> {
         ids: &[Id],
         accounts: &mut [Shared],
         least: usize,
-        most: u64,
+        [most, usual]: [u64; 2],
     ) -> Result<(usize, u64), Fault> {
-        let even = (ids.len() / (2 * rayon::current_num_threads())).clamp(PARALLEL_ITEMS, HEADERS_PER_READ);
-        let (size, spent) = (if self.folds() { PARALLEL_ITEMS } else { even }, AtomicU64::new(0));
+        let worth_reading = ids.len().min((most / usual.max(1)) as usize);
+        let size = (worth_reading / (2 * rayon::current_num_threads())).clamp(FEWEST_HEADERS, MOST_HEADERS);
+        let spent = AtomicU64::new(0);
         // A share starts from what the earlier ones have spent so far, so that later ones never cut it short.
         let shares = ids.chunks(size).zip(accounts.chunks_mut(size)).zip((0..).step_by(size));
         let shares = shares.map(|((ids, accounts), start)| (start, spent.load(Relaxed), ids, accounts));
