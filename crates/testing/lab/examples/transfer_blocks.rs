@@ -75,6 +75,8 @@ enum Shape {
     Opening,
     /// Under `marrow-v4.1`: the member with the fifth busiest account is over its limit.
     Limited,
+    /// One call in fifty issues a currency. That writes a setting, so it has to run alone.
+    Issuing,
 }
 
 /// What happens before the first block.
@@ -92,14 +94,11 @@ fn main() -> Result<()> {
             let snapshot = Snapshot::open(&options.snapshot, Runtimes::default())?;
             let traffic = Traffic::over(snapshot.state(), 0, SAMPLE_ACCOUNTS, Box::new(|_| true))?;
             let traffic = traffic.ok_or("the snapshot has no accounts")?;
-            let limit =
-                |it: &Account| json!({"set_limit": {"account": it.id, "floor": i64::MAX.to_string()}});
-            let limited = traffic.sampled().get(4).filter(|_| options.shape == Shape::Limited);
             let setup = Setup {
                 protocol: Protocol::numbered(options.protocol).ok_or("no such protocol")?,
                 upgrade: options.upgrade.as_ref().map(fs::read).transpose()?,
                 is_provisional: options.provisional,
-                operators_call: limited.map(|account| limit(account).to_string()),
+                operators_call: options.shape.operators_call(traffic.sampled()),
             };
             let blocks = on_copy(&snapshot, &options.file, &setup, |store, state| {
                 options.make(store, state, traffic)
@@ -165,6 +164,20 @@ impl Make {
 }
 
 impl Shape {
+    /// What the operators must do first, given the busiest accounts.
+    fn operators_call(self, accounts: &[Account]) -> Option<String> {
+        let call = match self {
+            Self::Limited => {
+                json!({"set_limit": {"account": accounts.get(4)?.id, "floor": i64::MAX.to_string()}})
+            }
+            Self::Issuing => {
+                json!({"add_currency": {"currency": "USD", "decimals": 2, "issuer": accounts[0].owner}})
+            }
+            _ => return None,
+        };
+        Some(call.to_string())
+    }
+
     /// The next call's signer and text.
     fn call(self, traffic: &mut Traffic, random: &mut ChaCha8Rng) -> (PublicKey, String) {
         let (standard, is_odd) = (traffic.next_call(), random.random_ratio(1, 4));
@@ -182,6 +195,11 @@ impl Shape {
             (Self::Opening, _) if is_odd => {
                 let open = json!({"open": {"account": format!("new{number}")}});
                 return (traffic.accounts()[sender].owner, open.to_string());
+            }
+            (Self::Issuing, _) if number % 50 == 0 => {
+                let issue =
+                    json!({"issue": {"currency": "USD", "to": traffic.accounts()[one].id, "amount": "5"}});
+                return (traffic.accounts()[0].owner, issue.to_string());
             }
             (_, standard) => standard,
         };
