@@ -111,3 +111,52 @@ def test_too_few_ready_validators_are_a_no_go_while_there_is_time_to_cancel(netw
     ended = attempt(*line(network, "marrow-v2", "--at-least=4", *ALL), cwd=network.folder)
     assert (ended.returncode, "upgrade cancel" in ended.stderr) == (3, True), ended.stderr
     assert "No-go. 3 of 4 validators are ready, and 4 must be" in progress(network)["stops"][0][1]["result"]
+
+
+def expect(holds, what):
+    """A known issue fails here, so that no other failure passes for it."""
+    if not holds:
+        pytest.fail(what)
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
+
+
+@known("every motion expires after 14,400 blocks")
+def test_known_issue_operators_get_all_the_time_to_sign_that_they_were_given(network):
+    kill_at(network, line(network, "marrow-v2", "--sign-within=2days"), "0 of 3 approvals")
+    expires = json.loads((network.folder / "up/proposal.json").read_text())["expires"]
+    expect(expires >= 2 * 2 * 24 * 3600, f"the motion expires at height {expires}")
+
+
+@known("a height counts only while no motion is drafted")
+def test_known_issue_a_run_does_not_ignore_another_height(network):
+    kill_at(network, line(network, "marrow-v2", "--height=5000"), "0 of 3 approvals")
+    log, command = network.folder / "again.log", line(network, "marrow-v2", "--height=9000", *ALL)
+    with running([PROGRAM, *command], log, signal.SIGKILL, cwd=network.folder) as process:
+        eventually(
+            "a refusal or a decision", lambda: process.poll() is not None or progress(network)["decision"]
+        )
+    pending = network.run("upgrade", "status").get("pending")
+    expect(not pending or pending["terms"]["height"] == 9000, "it signed for the first height")
+
+
+@known("the folder stays provisional")
+def test_known_issue_a_run_goes_on_without_the_provisional_option_that_stopped_it(tmp_path):
+    with Devnet(tmp_path, accounts=50, block_time="500ms", modules=["marrow-v2"]) as network:
+        # A height that has passed ends each run at the draft, if it comes that far.
+        command = line(network, "marrow-v2.1", "--height=1")
+        first = attempt(*command, "--provisional", cwd=tmp_path)
+        assert "stopped at step 3" in first.stderr, first.stderr
+        second = attempt(*command, cwd=tmp_path)
+        expect("stopped at step 4" in second.stderr, second.stderr)
+
+
+@known("the audit reads every block since step 1 from the nodes")
+def test_known_issue_a_run_audits_an_upgrade_on_nodes_that_prune(tmp_path, monkeypatch):
+    monkeypatch.setenv("STEPWISE_HISTORY_GIB", "0")
+    with Devnet(tmp_path, accounts=50, block_time="200ms") as network:
+        ended = attempt(*line(network, "marrow-v2", "--height=+200", *ALL), cwd=tmp_path)
+        assert "== step 10 of" in ended.stderr, ended.stderr
+        expect(ended.returncode == 0, ended.stderr[-400:])
