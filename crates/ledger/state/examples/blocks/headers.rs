@@ -10,20 +10,23 @@ use crate::workload::{self, counter, median_and_worst};
 
 /// Each block has `count` distinct headers, and is committed. The first half of the blocks fills the caches.
 ///
-/// The tiles are all `resident` from the start, or come as they are needed into a `cold` GiB, or are `evicted` before each block.
+/// The tiles are all `resident` from the start, or are `evicted` before each block, or come as they are needed into so many MiB.
 pub fn run(folder: &str, blocks: u64, count: usize, spread: &str, memory: &str) -> Result<()> {
     let pick = match spread {
         "zipf" => workload::zipf,
         "uniform" => workload::uniform,
         _ => bail!("the spread is zipf or uniform"),
     };
-    ensure!(["resident", "cold", "evicted"].contains(&memory), "the memory is resident, cold or evicted");
+    let limit = match memory {
+        "resident" | "evicted" => u64::MAX,
+        mib => mib.parse::<u64>().context("the memory is resident, evicted or a number of MiB")? << 20,
+    };
     let store = Store::open(Arc::new(OsDisk::new(folder)))?;
     let (mut tree, note) = store.latest();
     let (accounts, first) = (tree.totals(Range::Headers).items, u64::from_le_bytes(note[..].try_into()?));
     ensure!(blocks > 0 && count as u64 <= accounts / 2, "too few blocks or accounts");
     let (mut times, mut from) = (Vec::new(), Some(Vec::new()));
-    store.limit_header_memory(if memory == "resident" { u64::MAX } else { 1 << 30 });
+    store.limit_header_memory(limit);
     while let Some(key) = from.filter(|_| memory == "resident") {
         from = tree.load_headers(&key)?;
     }
@@ -35,7 +38,7 @@ pub fn run(folder: &str, blocks: u64, count: usize, spread: &str, memory: &str) 
         }
         let keys = Vec::from_iter(keys.iter().cloned());
         if memory == "evicted" {
-            [0, 1 << 30].into_iter().for_each(|bytes| store.limit_header_memory(bytes));
+            [0, limit].into_iter().for_each(|bytes| store.limit_header_memory(bytes));
         }
         tree = tree.tidy()?;
         let start = Instant::now();

@@ -3,7 +3,7 @@
 //! ```text
 //! cargo run --release -p stepwise-state --example blocks -- build FOLDER ACCOUNTS
 //! cargo run --release -p stepwise-state --example blocks -- run FOLDER BLOCKS SWEEP_ITEMS [PAUSE_SECONDS]
-//! cargo run --release -p stepwise-state --example blocks -- headers FOLDER BLOCKS HEADERS zipf|uniform resident|cold|evicted
+//! cargo run --release -p stepwise-state --example blocks -- headers FOLDER BLOCKS HEADERS zipf|uniform resident|evicted|MIB
 //! ```
 //!
 //! `run` does BLOCKS blocks of traffic, then traffic and a sweep of SWEEP_ITEMS items a block until
@@ -47,7 +47,7 @@ fn main() -> Result<()> {
         _ => {
             bail!(
                 "usage: blocks build FOLDER ACCOUNTS | blocks run FOLDER BLOCKS SWEEP_ITEMS [PAUSE_SECONDS] \
-                 | blocks headers FOLDER BLOCKS HEADERS zipf|uniform resident|cold|evicted"
+                 | blocks headers FOLDER BLOCKS HEADERS zipf|uniform resident|evicted|MIB"
             )
         }
     }
