@@ -144,6 +144,11 @@ pub trait DiskFile: Send + Sync {
         None
     }
 
+    /// Whether a read makes some of its bytes anew. Reading those again is dear, and checks no device.
+    fn is_packed(&self) -> bool {
+        false
+    }
+
     /// A hint that these bytes will hardly be read again, so the memory that caches them can be reused.
     fn uncache(&self, _offset: u64, _length: u64) {}
 }

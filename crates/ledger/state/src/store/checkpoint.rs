@@ -155,7 +155,7 @@ impl Store {
         drop(unsynced);
 
         disk.sync_files(&files)?;
-        staged.iter().try_for_each(|run| run.check(&mut buffer))?;
+        staged.iter().filter(|run| !run.file.is_packed()).try_for_each(|run| run.check(&mut buffer))?;
         if has_new_files {
             disk.sync()?;
         }

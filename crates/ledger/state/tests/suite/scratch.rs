@@ -1,6 +1,13 @@
 //! What the offline tools build on: shared files, predicted pages, and pages that are made apart.
 
-use std::{fs, io, path::Path, sync::Arc};
+use std::{
+    fs, io,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 use proptest::prelude::*;
 use stepwise_state::{
@@ -73,6 +80,34 @@ fn a_scratch_store_gives_back_what_was_written_and_keeps_only_what_was_not_predi
         );
         base.audit().unwrap();
     }
+}
+
+/// The same, which counts its predictions.
+struct Counted(Inverted, AtomicUsize);
+
+impl Predictor for Counted {
+    fn items(&self, range: Range, from: &[u8], count: usize) -> io::Result<Batch> {
+        self.1.fetch_add(1, Relaxed);
+        self.0.items(range, from, count)
+    }
+}
+
+#[test]
+fn a_scratch_store_predicts_no_packed_page_again_to_commit_it() {
+    let base = filled(Arc::new(MemDisk::new()), Range::Headers, 5000, 100);
+    let scratch = Scratch::new(Arc::new(MemDisk::new()), Some(&base), Writing::LikeNode).unwrap();
+    let predictor = Arc::new(Counted(Inverted(base.latest().0), AtomicUsize::new(0)));
+    scratch.predict_by(predictor.clone()).unwrap();
+    let items = predictor.items(Range::Headers, &[], usize::MAX).unwrap();
+    let (staged, mut beside) =
+        (scratch.store.empty().insert_bulk(Range::Headers, &items).unwrap(), scratch.store.beside().unwrap());
+    beside.write(&staged).unwrap();
+    scratch.pack(0).unwrap();
+    let before = predictor.1.load(Relaxed);
+    scratch.store.commit(&staged, &[]).unwrap();
+    assert_eq!(predictor.1.load(Relaxed), before);
+    scratch.store.audit().unwrap();
+    assert!(predictor.1.load(Relaxed) > before);
 }
 
 #[test]

@@ -155,10 +155,10 @@ impl DiskFile for Predicted {
     }
 
     fn read_if_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
-        if self.index.read().packed_bytes == 0 {
-            self.whole.read_if_cached(offset, buffer)
-        } else {
+        if self.is_packed() {
             self.read_at(offset, buffer).is_ok()
+        } else {
+            self.whole.read_if_cached(offset, buffer)
         }
     }
 
@@ -168,6 +168,10 @@ impl DiskFile for Predicted {
 
     fn uncache(&self, offset: u64, length: u64) {
         self.whole.uncache(offset, length);
+    }
+
+    fn is_packed(&self) -> bool {
+        self.index.read().packed_bytes > 0
     }
 
     fn room(&self) -> Option<u64> {
