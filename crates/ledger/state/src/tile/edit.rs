@@ -1,12 +1,11 @@
 //! Changing the items of many tiles at once.
 
-use std::ops::Range as Span;
-
 use smallvec::SmallVec;
 
 use super::{
-    Hashing, Outline, Tile,
+    Hashing, Outline, Tile, capacity,
     read::{Wanted, keep, look_up},
+    with_room,
 };
 use crate::{
     Result,
@@ -54,6 +53,9 @@ impl Trie {
             let mut done = Edits::new();
             let (prefix, totals) = if tile.overwrite(edit.changes, &mut done) {
                 (link.summary.prefix.clone(), link.summary.totals)
+            } else if let Some(totals) = tile.resize(trie, link.summary.totals, edit.changes, &mut done, desk)
+            {
+                (link.summary.prefix.clone(), totals)
             } else {
                 match tile.rebuild(trie, edit.changes, &mut done, desk) {
                     Ok(extent) => extent,
@@ -103,10 +105,7 @@ impl Trie {
             }
         }
         if !sources.is_empty() {
-            places
-                .into_iter()
-                .zip(self.load(sources, true, &mut desk.rehash)?)
-                .for_each(|(at, tile)| *at = tile);
+            places.into_iter().zip(self.load(sources, true, desk)?).for_each(|(at, tile)| *at = tile);
         }
         Ok(tiles)
     }
@@ -136,6 +135,43 @@ impl Tile {
         true
     }
 
+    /// Makes `changes` in place if they delete nothing and lie within one page, which neither splits nor merges. That is how a
+    /// header is converted, or an account opened. Given the tile's size, it gives the new one.
+    #[inline]
+    fn resize(
+        &mut self,
+        trie: Trie,
+        size: Totals,
+        changes: &[ChangeRef],
+        done: &mut Edits,
+        Desk { made, patch: room, .. }: &mut Desk,
+    ) -> Option<Totals> {
+        let page = self.outline.route(changes[0].0);
+        let (span, length) = (self.outline.span(page), self.bytes.len());
+        prefetch(&self.bytes[span.end..]);
+        let old = &self.bytes[span.clone()];
+        let (prefix, was) = page::extent(trie.range, old)?;
+        changes.iter().all(|(key, new)| new.is_some() && prefix.covers(key)).then_some(())?;
+        made.clear();
+        page::edit(old, changes, made);
+        let (_, now) = page::extent(trie.range, made)?;
+        let resized = |it: Totals| Totals {
+            items: it.items + now.items - was.items,
+            bytes: it.bytes + now.bytes - was.bytes,
+        };
+        let totals = Some(resized(size)).filter(|it| trie.fits_leaf(*it))?;
+        self.outline.resize(page, made.len(), totals, resized)?;
+        patch::edits_between(old, made, span.start, room, done);
+        patch::undo(done, &self.bytes, &mut self.before.1);
+        let (end, new_length) = (span.start + made.len(), length - span.len() + made.len());
+        self.bytes.reserve_exact(capacity(new_length).saturating_sub(length));
+        self.bytes.resize(length.max(new_length), 0);
+        self.bytes.copy_within(span.end..length, end);
+        self.bytes[span.start..end].copy_from_slice(made);
+        self.bytes.truncate(new_length);
+        Some(totals)
+    }
+
     /// Makes any `changes`, and gives the new prefix and size. If the items are no longer one tile, it gives those.
     fn rebuild(
         &mut self,
@@ -144,48 +180,20 @@ impl Tile {
         done: &mut Edits,
         Desk { made, patch: room, .. }: &mut Desk,
     ) -> Result<(Prefix, Totals), Batch> {
-        // A page that only grows within its prefix leaves the others as they are.
-        let mut rest = changes;
-        let mut parts = SmallVec::<[(Span<usize>, &[ChangeRef]); 8]>::new();
-        while let Some((first, _)) = rest.first() {
-            let span = self.outline.span(self.outline.route(first));
-            let (prefix, _) = page::extent(trie.range, &self.bytes[span.clone()]).expect("it is a page");
-            let own =
-                rest.split_off(..rest.partition_point(|(key, _)| prefix.covers(key) && prefix.covers(first)));
-            let grows = |(key, new): &ChangeRef| {
-                let old = page::find(&self.bytes[span.clone()], key);
-                new.is_some_and(|new| old.is_none_or(|old| old.len() <= new.len()))
-            };
-            let Some(own) = own.filter(|own| !own.is_empty() && own.iter().all(grows)) else {
-                parts = smallvec::smallvec![(0..self.bytes.len(), changes)];
-                break;
-            };
-            parts.push((span, own));
-        }
-        let mut copied = 0;
         made.clear();
-        for (span, changes) in parts {
-            made.extend_from_slice(&self.bytes[copied..span.start]);
-            let (start, old) = (made.len(), &self.bytes[span.clone()]);
-            page::edit(old, changes, made);
-            if page::extent(trie.range, old).and(page::extent(trie.range, &made[start..])).is_none() {
-                let mut items = Batch::default();
-                items.push_page(&made[start..], |_| true);
-                made.truncate(start);
-                trie.encode_pages(&items, 0..items.len(), made);
-            }
-            patch::edits_between(old, &made[start..], span.start, room, done);
-            copied = span.end;
-        }
-        made.extend_from_slice(&self.bytes[copied..]);
-        let Some((mut outline, prefix, totals)) = Outline::of(made).filter(|it| trie.fits_leaf(it.2)) else {
-            let mut items = Batch::default();
-            items.push_page(made, |_| true);
+        page::edit(&self.bytes, changes, made);
+        let mut items = Batch::with_capacity(made.len() + made.len() / 8);
+        items.push_page(made, |_| true);
+        if items.is_empty() || !trie.fits_leaf(items.totals(0..items.len())) {
             return Err(items);
-        };
+        }
+        made.clear();
+        trie.encode_pages(&items, 0..items.len(), made);
+        let (mut outline, prefix, totals) = Outline::of(made).expect("they are pages");
         outline.inherit(made, &self.outline, &self.bytes);
+        patch::edits_between(&self.bytes, made, 0, room, done);
         patch::undo(done, &self.bytes, &mut self.before.1);
-        (self.bytes, self.outline) = (made[..].into(), outline);
+        (self.bytes, self.outline) = (with_room(made), outline);
         Ok((prefix, totals))
     }
 }

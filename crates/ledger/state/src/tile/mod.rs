@@ -29,7 +29,7 @@ pub const TILE_BYTES: u32 = 4 << 10;
 /// One version of a tile in memory, which has been checked against its hash.
 #[repr(C)]
 pub struct Tile {
-    bytes: Box<[u8]>,
+    bytes: Vec<u8>,
     /// Whether it has been used since eviction last passed it.
     is_used: bool,
     /// The CRC-32 of these bytes, if it is known. A first patch needs that.
@@ -41,7 +41,7 @@ pub struct Tile {
 }
 
 impl Tile {
-    fn new(bytes: Box<[u8]>, outline: Outline) -> Box<Self> {
+    fn new(bytes: Vec<u8>, outline: Outline) -> Box<Self> {
         Box::new(Self { bytes, is_used: true, checksum: None, outline, before: Default::default() })
     }
 
@@ -68,8 +68,22 @@ impl Tile {
     /// The memory that it takes, with the allocator's usual waste and its place on a shelf.
     fn memory_bytes(&self) -> u64 {
         let undo = if self.before.1.spilled() { self.before.1.capacity() } else { 0 };
-        ((size_of::<Self>() + self.bytes.len() + self.outline.heap_bytes() + undo) / 16 * 17 + 48) as u64
+        (self.bytes.capacity() + (size_of::<Self>() + self.outline.heap_bytes() + undo) / 8 * 9 + 48) as u64
     }
+}
+
+/// The room for a tile of some length. The allocator would round up as far, so the tile can grow into the rest for nothing.
+#[inline]
+fn capacity(length: usize) -> usize {
+    length.next_multiple_of(length.next_power_of_two().div_ceil(8))
+}
+
+/// A copy with that room.
+#[inline]
+fn with_room(bytes: &[u8]) -> Vec<u8> {
+    let mut copy = Vec::with_capacity(capacity(bytes.len()));
+    copy.extend_from_slice(bytes);
+    copy
 }
 
 /// The hash of each of several tiles. Bytes that are no tile have one that nothing matches.

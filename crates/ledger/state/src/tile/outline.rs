@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use stepwise_types::Hash;
 
 use crate::{
-    format::{MAX_KEY_BYTES, Prefix, Range, Totals, bit_at, first_difference, page, varint},
+    format::{MAX_KEY_BYTES, Prefix, Range, Summary, Totals, bit_at, first_difference, page, varint},
     store::{cache::prefetch, index::CHILD, rehash::Rehash},
 };
 
@@ -106,7 +106,37 @@ impl Outline {
     #[inline]
     pub fn forget(&mut self, page: usize) {
         let sums = &mut self.sums;
-        path(&self.rows, self.top, page).for_each(|end| sums[end - HASH_BYTES..end].fill(0));
+        path(&self.rows, self.top, page).for_each(|(_, sum)| sums[sum.end - HASH_BYTES..sum.end].fill(0));
+    }
+
+    /// Gives a page a new length, and each subtree that holds it its `resized` size, which for the tile is `totals`. It changes
+    /// nothing if a fork would become a page, or a summary would change its length.
+    #[inline]
+    pub fn resize(
+        &mut self,
+        page: usize,
+        length: usize,
+        totals: Totals,
+        resized: impl Fn(Totals) -> Totals,
+    ) -> Option<()> {
+        let may_have = |side: u16, totals| side & CHILD != 0 || !Range::Headers.is_page(totals);
+        let lengths = |it: Totals| varint::length(it.items) + varint::length(it.bytes);
+        let mut sizes = SmallVec::<[(usize, Totals); 4]>::new();
+        may_have(self.top, totals).then_some(())?;
+        for (side, sum) in path(&self.rows, self.top, page).skip(1) {
+            let was = Summary::totals_in(&self.sums[sum.clone()])?;
+            let now =
+                Some(resized(was)).filter(|now| may_have(side, *now) && lengths(*now) == lengths(was))?;
+            sizes.push((sum.end - HASH_BYTES - lengths(now), now));
+        }
+        for (start, Totals { items, bytes }) in sizes {
+            let mut room = &mut self.sums[start..];
+            [items, bytes].into_iter().for_each(|number| varint::put(&mut room, number));
+        }
+        let old = self.span(page).len() as u32;
+        self.rows[page..].iter_mut().for_each(|row| row.end = row.end + length as u32 - old);
+        self.forget(page);
+        Some(())
     }
 
     /// Takes the hashes of the pages that an `old` version of the tile has too.
@@ -136,7 +166,7 @@ impl Outline {
     }
 
     fn hash_end(&self, page: usize) -> usize {
-        path(&self.rows, self.top, page).last().expect("a path has its top")
+        path(&self.rows, self.top, page).last().expect("a path has its top").1.end
     }
 }
 
@@ -149,14 +179,15 @@ impl Row {
     }
 }
 
-/// Where each hash ends, from the tile's down to a page's.
+/// Each subtree from the tile down to a page, with where its summary is in the sums. The tile's is only its hash.
 #[inline(always)]
-fn path(rows: &[Row], top: u16, page: usize) -> impl Iterator<Item = usize> {
-    let below = move |&(at, _): &(u16, u32)| {
+fn path(rows: &[Row], top: u16, page: usize) -> impl Iterator<Item = (u16, Span<usize>)> {
+    let below = move |&(at, _): &(u16, Span<usize>)| {
         let (row, side) = (rows.get(usize::from(at))?, usize::from(page > at.into()));
-        Some((row.sides[side], row.ends()[side]))
+        let end = row.ends()[side] as usize;
+        Some((row.sides[side], end - usize::from(row.lengths[side])..end))
     };
-    std::iter::successors(Some((top, HASH_BYTES as u32)), below).map(|(_, end)| end as usize)
+    std::iter::successors(Some((top, 0..HASH_BYTES)), below)
 }
 
 #[inline(always)]

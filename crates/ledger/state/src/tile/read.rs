@@ -5,16 +5,13 @@ use std::{borrow::Cow, sync::Arc};
 use parking_lot::Mutex;
 
 use super::{
-    Hashing, Outline, Tile,
+    Hashing, Outline, Tile, capacity,
     resident::{Resident, Shelf, place},
 };
 use crate::{
     Range, Result, Tree,
     format::{Prefix, Summary, page},
-    store::{
-        files::{check_base, matches, patched},
-        rehash::Rehash,
-    },
+    store::files::{check_base, matches, patch_into},
     trie::{
         Trie,
         desk::Desk,
@@ -123,7 +120,7 @@ impl Trie {
         }
         let (wanted, missing): (Vec<_>, Vec<_>) = missing.into_iter().unzip();
         let sources = Vec::from_iter(wanted.iter().map(|it| (it, None)));
-        let mut tiles = Desk::with(|desk| self.load(sources, waits, &mut desk.rehash))?;
+        let mut tiles = Desk::with(|desk| self.load(sources, waits, desk))?;
         for (tile, search) in tiles.iter().zip(missing) {
             tile.iter().for_each(|tile| search.take().into_iter().for_each(|search| read(tile, search)));
         }
@@ -142,12 +139,14 @@ impl Trie {
         self,
         sources: Vec<(&Wanted, Option<Vec<u8>>)>,
         waits: bool,
-        rehash: &mut Rehash,
+        Desk { made: patched, rehash, .. }: &mut Desk,
     ) -> Result<Vec<Option<Box<Tile>>>> {
         // Every read is under way before the first is waited for.
         let ask = |(it, given): &(&Wanted, Option<Vec<u8>>)| -> Result<_> {
             let Some(stored) = it.stored.as_ref().filter(|_| given.is_none()) else { return Ok(None) };
-            let mut record = vec![0; stored.address.location.size as usize];
+            let size = stored.address.location.size as usize;
+            let mut record = Vec::with_capacity(capacity(size));
+            record.resize(size, 0);
             Ok(Some((stored.files.read_at_once(stored.address.location, &mut record)?, record)))
         };
         let asked = sources.iter().map(ask).collect::<Result<Vec<_>>>()?;
@@ -170,13 +169,18 @@ impl Trie {
                         (record, Some(checksum))
                     } else {
                         check_base(location, &stored.patch, &record)?;
-                        (patched(location, &stored.patch, &record)?.into_owned(), None)
+                        patched.clear();
+                        patch_into(location, &stored.patch, &record, patched)?;
+                        record.clear();
+                        record.reserve_exact(capacity(patched.len()));
+                        record.extend_from_slice(patched);
+                        (record, None)
                     }
                 }
             };
             let outline = Outline::of(&bytes);
             matches(location, outline.is_some())?;
-            let mut tile = outline.map(|(outline, ..)| Tile::new(bytes.into(), outline));
+            let mut tile = outline.map(|(outline, ..)| Tile::new(bytes, outline));
             tile.iter_mut().for_each(|tile| tile.checksum = checksum);
             tiles.push(tile);
         }
@@ -194,7 +198,7 @@ impl Trie {
         let is_page = |leaf: &Link| self.range.is_page(leaf.summary.totals);
         let wanted = Vec::from_iter(leaves.iter().filter(|it| !is_page(it)).map(|it| Wanted::new(it, &[])));
         let sources = wanted.iter().map(|it| (it, None)).collect();
-        let mut tiles = Desk::with(|desk| self.load(sources, true, &mut desk.rehash))?.into_iter().flatten();
+        let mut tiles = Desk::with(|desk| self.load(sources, true, desk))?.into_iter().flatten();
         let pages = |tile: Box<Tile>| {
             Vec::from_iter(tile.outline.pages().map(|(span, hash)| {
                 let bytes = &tile.bytes[span];
@@ -242,7 +246,7 @@ impl Trie {
         let wanted =
             Vec::from_iter(wanted.into_iter().zip(lacks).filter_map(|(it, lacks)| lacks.then_some(it)));
         let sources = wanted.iter().map(|it| (it, None)).collect();
-        let mut tiles = Desk::with(|desk| self.load(sources, true, &mut desk.rehash))?;
+        let mut tiles = Desk::with(|desk| self.load(sources, true, desk))?;
         keep(&wanted, |at| Some((&wanted[at].link.summary.prefix, tiles[at].take()?)));
         Ok(())
     }
