@@ -3,6 +3,7 @@
 import json
 import shutil
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 from subprocess import CompletedProcess
@@ -322,9 +323,10 @@ def test_the_chain_goes_on_from_a_last_block_that_only_a_snapshot_had(site: Site
     site.run("devnet", "down", "--dir=net")
     shutil.copytree(site.folder / "net", site.folder / "backup")
     site.run("devnet", "up", "--dir=net")
-    site.go_on(0)
-    for home in site.homes[1:]:
-        stop(home)
+    # Between two blocks, and at once. Votes for a further block that no backup has would rightly stop the chain.
+    assert fetch(f"{site.apis[0]}/v1/blocks/{site.go_on(0) + 1}?wait=20")
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(stop, site.homes[1:]))
     height = site.run("snapshot", "save", "--node", site.apis[0], "--out=last")["height"]
     stop(site.homes[0])
     backups = [site.folder / "backup" / home.name for home in site.homes]
