@@ -56,7 +56,8 @@ impl Seating {
         let mut idle = (None, self.env.host.elapsed());
         let heard_at = self.env.host.elapsed() + LEAST_HEARING.max(HEARING_BLOCKS * self.env.block_time());
         let mut defers_word = false;
-        let handing_in = Arc::default();
+        // Whether consensus has a new starting block. It delivers no later one until it holds that, and would ask its peers.
+        let (mut owes_block, handing_in) = (false, Arc::default());
         loop {
             let unavailable = self.life.serving().err();
             if unavailable.is_none() {
@@ -75,6 +76,7 @@ impl Seating {
             if let Some(tenure) = tenure.filter(|tenure| is_new(&tenure.committee)) {
                 (joined, first_tip) = (Some((tenure.committee.term(), tenure.committee.id())), None);
                 self.join(network, data, &tenure).await?;
+                owes_block = true;
             }
             let seated = self.voting.voter().map(|voter| (voter.status(), voter));
             // Consensus may be held up for as long as a witness does not answer.
@@ -88,7 +90,7 @@ impl Seating {
                 if first_tip.is_none_or(|(_, was_current)| !was_current && status.is_current) {
                     first_tip = status.tip.map(|tip| (tip, status.is_current));
                 }
-                self.heed(&voter, status, first_tip.map(|(tip, _)| tip), data);
+                owes_block |= self.heed(&voter, status, first_tip.map(|(tip, _)| tip), data);
                 let is_stuck =
                     height == idle.0 && self.env.host.elapsed() >= idle.1 + 2 * self.env.block_time();
                 if is_stuck || height != idle.0 {
@@ -96,7 +98,9 @@ impl Seating {
                 }
                 if let Some(height) = height.filter(|_| is_stuck) {
                     hand_in_seals(&voter, data, height);
-                    self.hand_in_block(voter, data, &handing_in);
+                }
+                if is_stuck || owes_block {
+                    owes_block = !self.hand_in_block(voter, data, &handing_in);
                 }
             }
             // A wait that is over within a moment is part of any start.
@@ -172,12 +176,10 @@ impl Seating {
         Ok(())
     }
 
-    /// Lets consensus go on from a block that only the history has. `turn` is held meanwhile.
-    fn hand_in_block(&self, voter: Voter, data: &Data, turn: &Arc<Mutex<()>>) {
-        let Some((Sealed { header, seal }, turn)) = data.sealed().zip(turn.clone().try_lock_owned().ok())
-        else {
-            return;
-        };
+    /// Lets consensus go on from a block that only the history has. `turn` is held meanwhile, and it says whether it got that.
+    fn hand_in_block(&self, voter: Voter, data: &Data, turn: &Arc<Mutex<()>>) -> bool {
+        let Ok(turn) = turn.clone().try_lock_owned() else { return false };
+        let Some(Sealed { header, seal }) = data.sealed() else { return true };
         let (host, history, last) = (self.env.host.clone(), data.history(), header.height);
         self.env.host.spawn("last block", async move {
             voter
@@ -185,9 +187,11 @@ impl Seating {
                 .await;
             drop(turn);
         });
+        true
     }
 
-    fn heed(&self, voter: &Voter, status: Status, first_tip: Option<Height>, data: &Data) {
+    /// Says whether it has moved the block from which consensus starts.
+    fn heed(&self, voter: &Voter, status: Status, first_tip: Option<Height>, data: &Data) -> bool {
         self.life.tell(Event::HeardFinal(status.tip.unwrap_or(0)));
         let (wait, is_current) = (status.wait.clone().filter(|_| !status.only_abstains), status.is_current);
         let lacks_witness = matches!(status.wait, Some(Wait::Witness(_)));
@@ -199,9 +203,8 @@ impl Seating {
             self.life.tell(Event::Rejoined);
         }
         let end = state.zip(self.voting.committee()).map(|(state, committee)| end_of(&committee, &state));
-        if self.voting.take_fetched()
-            && let Some(Sealed { header, seal }) = data.sealed()
-        {
+        let has_fetched = self.voting.take_fetched();
+        if has_fetched && let Some(Sealed { header, seal }) = data.sealed() {
             // Consensus enters no view while it waits for the witness, but clients' transactions must find the leader.
             if lacks_witness
                 && let Some(view) = self.voting.committee().and_then(|it| it.sealed_view(&header, &seal))
@@ -217,6 +220,7 @@ impl Seating {
         if is_level && is_current {
             voter.caught_up();
         }
+        has_fetched
     }
 }
 

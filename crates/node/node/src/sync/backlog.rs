@@ -5,12 +5,13 @@ use std::{sync::Arc, time::Duration};
 use stepwise_chain::{Data, Error, Peers, Result};
 use stepwise_types::{Header, Height};
 
-/// A backlog is always run if that takes under this many block times, or under this long.
+/// A backlog is always run if that takes under this many block times, which is half of what a return may take.
 const SHORT_BLOCKS: u32 = 5;
-const SHORT: Duration = Duration::from_secs(30);
 
-/// A download is followed by warming, and by staging for the blocks that came meanwhile.
+/// A download is followed by warming, and by staging for the blocks that came meanwhile. However short those are, a
+/// node gives up its state only to gain seconds.
 const SETTLING_BLOCKS: u32 = 2;
+const LEAST_SETTLING: Duration = Duration::from_secs(4);
 
 /// What a block costs beyond its weight, which counts about nanoseconds.
 const BLOCK_WEIGHT: u64 = 20_000_000;
@@ -141,7 +142,7 @@ impl Backlog {
         let left = sum * u128::from(behind) / coming.len().max(1) as u128;
         let replaying: u128 = spent.as_millis() * left / u128::from(replay.weight);
         let replaying = Duration::from_millis(replaying.try_into().unwrap_or(u64::MAX));
-        if replaying <= SHORT.max(SHORT_BLOCKS * self.env.block_time()) {
+        if replaying <= SHORT_BLOCKS * self.env.block_time() {
             return Ok(None);
         }
         Ok(self.download_beats(replaying, behind, replay, data, peers).await?.then_some(last.height + behind))
@@ -161,6 +162,6 @@ impl Backlog {
         };
         let (replay_s, download_s) = (replaying.as_secs(), download.as_secs());
         tracing::info!(behind, replay_s, download_s, "timed both ways to catch up");
-        Ok(download + SETTLING_BLOCKS * self.env.block_time() < replaying)
+        Ok(download + LEAST_SETTLING.max(SETTLING_BLOCKS * self.env.block_time()) < replaying)
     }
 }

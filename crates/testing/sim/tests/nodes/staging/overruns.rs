@@ -297,16 +297,14 @@ fn a_validator_whose_backup_is_from_before_a_short_or_a_long_migration_returns_w
 }
 
 #[test]
-#[should_panic(expected = "known issue: short-replay-is-never-skipped")]
-fn known_issue_a_restored_validator_returns_within_ten_short_blocks() {
+fn a_restored_validator_returns_within_ten_short_blocks() {
     let took = return_from_backup(60_000);
-    assert!(took <= 10 * BLOCK_TIME, "known issue: short-replay-is-never-skipped: {took:?}");
+    assert!(took <= 10 * BLOCK_TIME, "{took:?}");
 }
 
-/// Consensus asks for the last block that the node has fetched, and delivers no later one while that request is open.
+/// Consensus delivers no later block until it has the last that the node has fetched.
 #[test]
-#[should_panic(expected = "known issue: late-commits-after-a-restart")]
-fn known_issue_a_restarted_validator_that_votes_commits_each_block_as_it_comes() {
+fn a_restarted_validator_that_votes_commits_each_block_as_it_comes() {
     for seed in 0..240 {
         simulate(seed, async |cluster| {
             cluster.sim.set_delay(Duration::from_millis(1)..=Duration::from_millis(20));
@@ -319,10 +317,7 @@ fn known_issue_a_restarted_validator_that_votes_commits_each_block_as_it_comes()
             for _ in 0..60 {
                 cluster.pass(BLOCK_TIME / 20).await;
                 let behind = cluster.held(0).saturating_sub(cluster.held(3));
-                assert!(
-                    behind < 2 || !cluster.node(3).health().voting,
-                    "known issue: late-commits-after-a-restart: seed {seed}"
-                );
+                assert!(behind < 2 || !cluster.node(3).health().voting, "seed {seed}");
             }
         });
     }
