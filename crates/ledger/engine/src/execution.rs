@@ -55,8 +55,7 @@ impl<'a> Execution<'a> {
         let block = Block { height: parent.height() + 1, time_ms: schedules.time_ms };
         let inverse = stage.system.inverse(|hash| parent.compiled(hash))?;
         let logic = Logic { runtime, rules: stage.system.rules(), inverse, definers };
-        let room = stage.call_weight(stored.conversion).min(stage.system.valid_call_weight(parent.params()));
-        let mut calls = Calls::new(logic, stored, block, room)?;
+        let mut calls = Calls::new(logic, stored, block, stage.call_weight(stored.conversion))?;
         calls.tally.write_list = WriteList::of(&stage.system);
         calls.watch = Watch::new(parent, &stage.system)?;
         Ok(Self {

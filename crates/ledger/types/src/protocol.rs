@@ -30,7 +30,7 @@ pub struct Rules {
     pub shows_block: bool,
     /// The most that a block's transactions take when encoded.
     pub max_transactions_bytes: usize,
-    /// The weight of checking a transaction's signature, looking up its id and writing its receipt, until calls weigh honestly.
+    /// The weight of checking a transaction's signature, looking up its id and writing its receipt.
     pub transaction_weight: u64,
     /// A block may be stamped before its parent, when a quorum's clocks show the parent's stamp to be in the future.
     pub stamps_return: bool,
@@ -134,8 +134,6 @@ pub struct Rules {
     pub ends_chunks_at_keys: bool,
     /// Of the large accounts that only queries wait for, the first and the last that was asked for take turns, and not all.
     pub alternates_demands: bool,
-    /// Calls weigh what they cost, with their signatures, pages and reads from the disk, and a block holds its capacity at most.
-    pub weighs_honestly: bool,
 }
 
 impl Rules {
@@ -212,7 +210,6 @@ const PROTOCOL_1: Rules = Rules {
     changes_capacity: false,
     ends_chunks_at_keys: false,
     alternates_demands: false,
-    weighs_honestly: false,
 };
 
 /// Released with 0.5.0.
@@ -295,7 +292,7 @@ const PROTOCOL_5: Rules = Rules {
 /// Not released yet, so its rules and its fingerprint may still change.
 const PROTOCOL_6: Rules = Rules {
     version: 6,
-    fingerprint: "b87e841dbf204cb71b261fd528f74e8ccf87a2f6b0f63097821561851419b1f7",
+    fingerprint: "ce01cb30d73509096326cfaeef29086c80b60873d0d95065817b5ddd31e29d4a",
     raises_itself: true,
     has_one_payment_identity: true,
     voids_twin_calls: true,
@@ -310,7 +307,6 @@ const PROTOCOL_6: Rules = Rules {
     alternates_demands: true,
     allowance_quarters: 64,
     fold_allowance_quarters: 64,
-    weighs_honestly: true,
     ..PROTOCOL_5
 };
 

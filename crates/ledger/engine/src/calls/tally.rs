@@ -22,7 +22,6 @@ use stepwise_vm::Signer;
 /// The block's calls so far.
 pub(crate) struct Tally {
     pub rules: &'static Rules,
-    table: weight::Table,
     /// Their weight.
     pub weight: u64,
     /// The most that they may weigh.
@@ -56,10 +55,9 @@ pub(super) enum Objection {
 }
 
 impl Tally {
-    pub fn new(rules: &'static Rules, tree: &Tree, room: u64) -> Self {
+    pub fn new(rules: &'static Rules, room: u64) -> Self {
         Self {
             rules,
-            table: weight::Table::new(rules, tree),
             weight: 0,
             room,
             usage: Usage::default(),
@@ -75,10 +73,9 @@ impl Tally {
         }
     }
 
-    /// About the weight that is left for loading items, which weigh a third of their honest weight or less.
+    /// About the weight that is left.
     pub fn left(&self) -> u64 {
-        let parts = if self.rules.weighs_honestly { 3 } else { 1 };
-        ((self.room - self.weight) / parts).min((self.honest_room - self.honest_weight) / 3)
+        (self.room - self.weight).min(self.honest_room - self.honest_weight)
     }
 
     /// Enters the block's next call, and takes its outcome. After an objection the tally is as it was.
@@ -113,7 +110,7 @@ impl Tally {
             registers: trail.usage.registers + judged,
             ..trail.usage
         };
-        let (weight, honest_weight) = self.table.weigh(&usage);
+        let (weight, honest_weight) = (usage.first_weight(self.rules), usage.at(&weight::PRICES));
         if honest_weight > self.honest_room - self.honest_weight {
             return Ok(Err(Objection::TooHeavy(honest_weight)));
         }

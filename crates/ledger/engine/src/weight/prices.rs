@@ -2,7 +2,7 @@
 
 use super::Usage;
 
-/// The honest table. `scripts/benchmarks/fit_weights.py` writes the numbers, which are protocol 6's for good once that is released.
+/// The honest table.
 pub const PRICES: Usage = Usage {
     calls: 3_500_000,
     call_bytes: 2_000,

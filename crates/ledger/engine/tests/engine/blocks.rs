@@ -5,7 +5,10 @@ use std::{
     sync::atomic::{AtomicU32, Ordering::Relaxed},
     time::Duration,
 };
-use stepwise_engine::{ApplyError, Rejection, weight::of_typical_transaction};
+use stepwise_engine::{
+    ApplyError, Rejection,
+    weight::{TYPICAL_TRANSACTION, of_typical_transaction},
+};
 use stepwise_fixtures::ledger::*;
 use stepwise_types::{
     Block, Hash, Nonce, Outcome, Params, Phase, Protocol, SecretKey, Transaction,
@@ -288,9 +291,6 @@ fn a_leader_that_is_out_of_time_takes_few_dear_calls() {
     let holds = Vec::from_iter((0..200).map(|id| chain.sign(&hold(id))));
     let late =
         chain.state.draft().unwrap().propose(0, 0, Vec::new(), holds.clone(), &|| false).unwrap().block;
-    assert!(
-        !late.body.transactions.is_empty()
-            && late.header.weight < 550 * of_typical_transaction(chain.state.rules())
-    );
+    assert!(!late.body.transactions.is_empty() && late.header.weight < 500 * TYPICAL_TRANSACTION);
     assert_eq!(chain.finalize(chain.propose(0, Vec::new(), holds).block), vec![Outcome::Succeeded; 200]);
 }

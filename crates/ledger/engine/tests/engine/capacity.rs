@@ -102,31 +102,3 @@ fn a_chain_keeps_the_capacity_of_its_cores_when_it_is_raised() {
         assert_eq!(chain.state.capacity(), capacity);
     }
 }
-
-/// A lying leader ignores the limits, so only validity stops it.
-#[test]
-fn from_protocol_6_on_a_block_beyond_the_capacity_is_invalid() {
-    for (version, most) in [(5, 400..=400), (6, 120..=134)] {
-        let protocol = Protocol::numbered(version).unwrap();
-        let founded = Params { protocol, ..Params::for_devnet(Duration::from_secs(6), 2) };
-        let mut chain = Chain::with_params(
-            &accounts(800, 0),
-            Params { block_weight: 40_000_000, step_weight: 10_000_000, ..founded },
-        );
-        if version == 6 {
-            let height = propose(&mut chain, 20, 3);
-            chain.idle_until(height - 1);
-        }
-        let flood = apart(&mut chain, 400);
-        let proposal = chain.propose(0, Vec::new(), flood.clone());
-        let taken = proposal.block.body.transactions.len();
-        assert!(most.contains(&taken), "{taken} under {protocol}");
-        assert_eq!(proposal.block.header.weight == proposal.applied.calls_weight, version == 6);
-
-        let mut beyond = proposal.block.clone();
-        beyond.body.transactions = flood;
-        let refusal = chain.state.draft().unwrap().apply(&beyond).err().map(|error| error.to_string());
-        assert_eq!(refusal.is_some_and(|it| it.contains("does not fit")), version == 6);
-        chain.finalize(proposal.block);
-    }
-}
