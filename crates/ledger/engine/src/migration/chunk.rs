@@ -25,7 +25,7 @@ const STAGED_PER_UNIT: u64 = 32;
 pub(crate) const IN_BLOCK: u64 = 64;
 
 /// So is staged work that builds registers, since the block stores the run of its cells.
-const WITH_CELLS: u64 = 16;
+const WITH_CELLS: u64 = 24;
 
 /// A turn, and a step of a merge, is a splice of its own. It costs what so many staged steps do.
 const SPLICE_STEPS: u64 = 2;
