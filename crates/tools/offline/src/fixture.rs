@@ -279,7 +279,9 @@ impl Chain {
         };
         let (calls, messages) = ((0..count).map(call).collect(), governance.len());
         let proposal = draft.propose(draft.steps(), 0, governance, calls, &|| true).unwrap();
-        let is_given = |message: &&Message| !matches!(message, Message::Demand(_) | Message::Urge(_));
+        let is_given = |message: &&Message| {
+            !matches!(message, Message::Demand(_) | Message::Urge(_) | Message::Sweep(_))
+        };
         assert_eq!(proposal.block.body.governance.iter().filter(is_given).count(), messages);
         proposal
     }

@@ -25,7 +25,8 @@ impl App for Liar {
         async move {
             let mut block = self.app.propose(ancestors, parent).await?;
             let parent = self.node.serving().ok().filter(|it| it.header().hash() == parent)?;
-            block.body.governance.extend(self.messages.clone());
+            let end = block.body.governance.len() - block.chunk_end().iter().len();
+            block.body.governance.splice(end..end, self.messages.clone());
             block.header = parent.draft().unwrap().result_of(&block).ok()?.state.header().clone();
             self.lies.fetch_add(1, Relaxed);
             Some(block)
