@@ -1,5 +1,7 @@
 # Calls on all cores, and the store's hot path
 
+The executor was later [replaced](one-pass.md).
+
 **Decision.** Run each call ahead of its turn on the bodies that its hints predict, and keep the result only if the ledger has those bodies in its
 turn. Take a block's keys down the trie in groups, and hash many pages at once. No root, file, gas or weight changed.
 
