@@ -56,6 +56,7 @@ def members_and_terms(net):
         net.run("keys", change, key, "--key=genesis/keys/0.key")
     net.motion("block-weight", 2 * net.run("upgrade", "status")["block_weight"])
     net.change("block-time", "250ms")
+    net.change("capacity", 9000)
 
 
 def an_upgrade_that_is_undone(net):

@@ -83,7 +83,9 @@ def measure(folder: Path, cases: list[str], transfers: int) -> None:
     for case in cases:
         ledger, module, kinds = CASES[case]
         command = [str(RELEASE / "examples/block_costs"), ledger, ".", f"--kinds={kinds}"]
-        command += [f"--transfers={transfers}", *([f"--code={MODULES / module}.wasm"] if module else [])]
+        # The ledger of large accounts has few, and a fold converts each only once.
+        size = transfers // 10 if case == "large v2 to v3" else transfers
+        command += [f"--transfers={size}", *([f"--code={MODULES / module}.wasm"] if module else [])]
         lines = subprocess.run(command, cwd=folder, check=True, stdout=subprocess.PIPE, text=True).stdout
         with (folder / "costs.jsonl").open("a") as costs:
             for line in lines.splitlines():

@@ -102,3 +102,14 @@ fn a_chain_keeps_the_capacity_of_its_cores_when_it_is_raised() {
         assert_eq!(chain.state.capacity(), capacity);
     }
 }
+
+/// A lying leader ignores the limits, so only validity could stop it.
+#[test]
+#[should_panic(expected = "known issue: honest-weight")]
+fn known_issue_a_valid_block_holds_no_more_than_the_capacity() {
+    let mut chain = Chain::new(&accounts(400, 0));
+    let flood = apart(&mut chain, 200);
+    let (limit, proposal) = (chain.state.limits().calls, chain.propose(0, Vec::new(), flood));
+    chain.finalize(proposal.block);
+    assert!(proposal.applied.calls_weight <= limit, "known issue: honest-weight");
+}
