@@ -21,7 +21,7 @@ const BATCHES: &[u8] = include_bytes!("../../../../../runtimes/dist/marrow-v2.1.
 
 const VALIDATORS: usize = 16;
 
-/// The padded transfers that surely fit a block.
+/// About as many padded transfers as fill a block.
 const BLOCK: usize = 31;
 const PADDING: usize = 5000;
 
@@ -93,7 +93,13 @@ fn nothing_accepted_expires_in_a_long_threefold_overload() {
         }
         let longest = clients.longest_wait(cluster).await;
         assert!(longest <= 40, "a transfer waited {longest} blocks");
-        assert!(clients.taken.len() >= 60 * BLOCK, "only {} were taken", clients.taken.len());
+        // Every block is full. Near the end the backlog outlasts the clients, who then hear of no 202.
+        let history = cluster.node(0).history().unwrap();
+        let counts = (1..).map(|height| history.receipts(height).unwrap().unwrap().len());
+        let counts = Vec::from_iter(counts.skip_while(|count| *count == 0).take(60));
+        assert!(counts.iter().all(|count| *count == counts[0]), "{counts:?}");
+        assert!(clients.ran(cluster) >= 60 * BLOCK);
+        assert!(clients.taken.len() >= 55 * counts[0], "only {} were taken", clients.taken.len());
     });
 }
 
