@@ -44,6 +44,12 @@ It is the conversion's weight over 32, which is 0.25 ms a step on the minimum ma
 **A chunk that builds a register still stores its run in the block,** at 5 to 9 ms a step, on one core. Half of that is the merge of its sorted parts. I first weighed it at half of its conversion, which was too little, and it is now three quarters.
 So 85 such steps fit a block, and v4 needs 14 blocks for its headers however fast the machines are. I also first charged that for entries, which feed no register, and lost five blocks. Whole registers, below, remove the run.
 
+## Open: a reach is not exact yet
+
+In seed 4 of `way-back`, blocks converted up to 13 steps that `Stager::reach` had covered. So [the producer](no-forecasts.md) still reports steps, and adopts them one by one before the slot. Blocks end at keys all the same, and the figures above for one splice are the engine's.
+The cause was not traced. A reach knowingly covers deletions, and turns or merges that a ceiling on items will cut. It also counts a stretch that is not level, which [costs reads of the disk](reading-ahead-in-a-fold.md#open-adoption-still-reads-the-disk).
+The test to write first asserts that a block which keeps to a reach converts nothing, over the random histories of `any_staging_gives_the_headers_of_none` and with returns.
+
 ## Tried and dropped
 
 **A schedule in the state:** a straight line from ten blocks after H, of half a block weight in each block. It passed its test. But a step can cost 20 times its weight, and a fixed line then overruns honest slow machines.
