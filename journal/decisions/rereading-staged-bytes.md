@@ -13,3 +13,6 @@ A mismatch restarts the node, which opens the checkpoint before and replays at m
 
 **What it costs.** In a store of over 6 GiB, staged entries are dropped from memory when they are written, so those are read from the device, and dropped again. One checkpoint runs at a time, beside the blocks, and nothing else paces it. That was not measured.
 A flip on the device under a cached page is not seen. It is damage to the state, as in any older file.
+
+**What it broke.** A rehearsal keeps staged pages as differences from a prediction, so reading them again converted every adopted item a second time, within the block's commit. On a million accounts the worst commit took 4,886 ms, and the rehearsal failed.
+A checkpoint now passes over such files, and it takes 69 ms. A node's files are never packed.
