@@ -102,7 +102,7 @@ pub fn commit_state(store: &Store, state: &State) -> Result<()> {
 
 /// The store of an interrupted download, unless it is damaged.
 pub fn resume_download(disk: &Arc<dyn Disk>) -> Result<Option<Store>> {
-    match Store::open(disk.clone()).map_err(Error::from) {
+    match Store::open_unchanged(disk.clone()).map_err(Error::from) {
         Ok(store) => Ok(Some(store)),
         Err(Error::Damaged(_)) => Ok(None),
         Err(error) => Err(error),

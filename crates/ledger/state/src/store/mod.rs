@@ -99,7 +99,7 @@ impl Store {
     /// earlier format gets [tiles](Self::has_tiles), if there is room.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
         let store = Self::open_unchanged(disk)?;
-        store.take_up_tiles().map(|()| store)
+        store.set_tiles(true).map(|_| store)
     }
 
     /// The same, but a store of an earlier format stays in that.

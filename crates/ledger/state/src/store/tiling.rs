@@ -2,7 +2,7 @@
 //!
 //! Pages that lie side by side in their file are a tile's record as they are, so only the branches above them are written.
 //! The pages of other tiles are copied. All that is written beside the latest commit, and one commit takes it up. So a
-//! kill leaves the store as it was before or after.
+//! kill leaves the store as it was before or after. Taking tiles away works alike, and copies every page.
 
 use rayon::prelude::*;
 
@@ -31,26 +31,29 @@ impl Store {
         self.shared.latest.read().tree.has_tiles
     }
 
-    /// Gives the store tiles, unless it is short of room or damaged. Then it stays as it is, and works as before.
-    pub(super) fn take_up_tiles(&self) -> Result<()> {
+    /// Gives the store tiles, or takes them away so that earlier releases can open it, and says whether that has changed it.
+    /// One that is short of room or damaged stays as it is, and works as before.
+    pub fn set_tiles(&self, has_tiles: bool) -> Result<bool> {
         let (old, note) = self.latest();
-        if old.has_tiles {
-            return Ok(());
+        if old.has_tiles == has_tiles {
+            return Ok(false);
         }
-        let tiled = self.tiled(&old);
+        let converted = self.converted(&old);
         drop(old);
-        if let Ok(Some(tiled)) = tiled {
-            self.commit(&tiled, &note)?;
+        if let Ok(Some(converted)) = converted {
+            self.commit(&converted, &note)?;
         } else if self.shared.spooled.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         // Nothing holds the files that were written or given up any more, so this removes those that are not in use.
-        self.commit(&self.latest().0, &note)
+        self.commit(&self.latest().0, &note)?;
+        Ok(self.has_tiles() == has_tiles)
     }
 
-    fn tiled(&self, old: &Tree) -> Result<Option<Tree>> {
+    /// The tree with the other kind of leaves, unless room runs short.
+    fn converted(&self, old: &Tree) -> Result<Option<Tree>> {
         let (mut beside, mut walk) = (self.beside()?, old.walk(Range::Headers, &[]));
-        let mut tree = Tree { has_tiles: true, ..old.cleared(Range::Headers) };
+        let mut tree = Tree { has_tiles: !old.has_tiles, ..old.cleared(Range::Headers) };
         let (from, to) = (old.trie(Range::Headers), tree.trie(Range::Headers));
         while walk.peek().is_some() {
             let parts = std::iter::from_fn(|| walk.next_subtree(PART_BYTES).transpose()).take(WAVE_PARTS);
@@ -60,6 +63,9 @@ impl Store {
             }
             let graft = |part: Link| {
                 let (prefix, mut tiles) = (part.summary.prefix.clone(), Vec::new());
+                if old.has_tiles {
+                    return Ok(Graft { prefix, subtree: to.take_from(from, part)? });
+                }
                 add_tiles(
                     [from, to],
                     &Walk::new(from, Some(part), &[]).leaves()?,

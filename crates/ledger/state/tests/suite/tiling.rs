@@ -51,6 +51,16 @@ fn any_history_without_tiles_has_the_same_roots_and_goes_on_with_them() {
 }
 
 #[test]
+fn a_store_gives_up_its_tiles_for_the_format_and_the_records_of_one_that_never_had_any() {
+    let [(_, old), (disk, new)] = [old_store(), new_store()];
+    let [_, version] = [&old, &new].map(|store| ledger(store, &mut random(0), 12_000, &[7; 3]));
+    assert!(new.set_tiles(false).unwrap() && !new.set_tiles(false).unwrap());
+    assert_eq!((disk.read("manifest").unwrap()[14], new.live_bytes()), (3, old.live_bytes()));
+    new.audit().unwrap();
+    version.check_tree(&new.latest().0);
+}
+
+#[test]
 fn pages_that_lie_in_order_are_not_copied() {
     let (disk, version) = used(20_000, 0);
     let (before, writes) = (disk.used_bytes(), disk.list().unwrap());

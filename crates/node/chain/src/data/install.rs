@@ -173,7 +173,7 @@ impl Data {
         self.keep_epochs(epochs)?;
         let give = if snapshot.shares { Store::share_with } else { Store::copy_to };
         give(snapshot.store(), self.0.disks.state.clone())?;
-        let store = Store::open(self.0.disks.state.clone())?;
+        let store = Store::open_unchanged(self.0.disks.state.clone())?;
         if founding {
             let state = snapshot.found_in(&store, self.runtimes(), &self.0.genesis)?;
             commit_state(&store, &state)?;

@@ -95,6 +95,9 @@ struct Current {
     beside: Option<(Height, Arc<Mutex<Beside>>)>,
 }
 
+/// Under an earlier protocol a node may go back to 0.8.0, which cannot open a store with tiles.
+const FIRST_WITH_TILES: u32 = 6;
+
 impl Current {
     fn advance(&mut self, state: State, seal: Option<Seal>) {
         let header = state.header().clone();
@@ -115,7 +118,7 @@ impl Data {
     pub fn open(disks: Disks, genesis: &Genesis, runtimes: Runtimes, options: Options) -> Result<Self> {
         let (data, has_state) = Self::open_history(disks, genesis, runtimes, options)?;
         if has_state {
-            let current = data.load(Store::open(data.0.disks.state.clone())?)?;
+            let current = data.load(Store::open_unchanged(data.0.disks.state.clone())?)?;
             *data.0.current.write() = Some(current);
             data.replay(&mut data.0.archive.lock())?;
         }
@@ -191,6 +194,10 @@ impl Data {
         let expected = self.0.genesis.chain_id();
         if *state.chain_id() != expected {
             return Err(Error::Refused(format!("the data is of chain {}, not {expected}", state.chain_id())));
+        }
+        if store.set_tiles(state.rules().version >= FIRST_WITH_TILES)? {
+            drop(state);
+            return self.load(store);
         }
         self.pack_under(state.rules().version);
         let mut current =
