@@ -41,7 +41,18 @@ All runs were on two cores of a busy 2.8 GHz Xeon, with 20 million accounts and 
 
 Reading became 3.5 times as fast and the commit 1.4, but changing and hashing only 1.2. **With every tile evicted, the store is a fifth slower than 0.8.0's with warm caches.** A miss reads and hashes four pages in place of one.
 
-WHOLE
+`transfer_blocks` runs whole blocks and checks each header. These are wall µs a call.
+
+| Case | Before | After |
+|---|---|---|
+| 3,300 calls, tiles alone and before the later changes below. One run each | 27.9 | 22.1 |
+| 20,000 calls, the same. The second run was under a profiler | 19.1 | 15.7 |
+| 20,000 calls in a migration, with [one pass](../../docs/internals/calls.md). Two alternating runs | 23.2, 21.7 | 16.7, 16.7 |
+
+So tiles alone gain about 1.25 in a block, where the spike gained 1.45 to 1.9. A whole block with evicted tiles was not timed.
+
+Four live validators with 10 million accounts migrated to `marrow-v2` under standard traffic, and every answer was right. The peak was 2.8 GiB on a machine with memory to spare.
+For 20 million that projects to 4.2 GiB, over the target of 4. A machine of 8 GiB would hold the tiles to about 2.4 GB, and so the node to 3.8.
 
 | Other cases, one run each | 0.8.0's store | Tiles |
 |---|---|---|
@@ -53,7 +64,7 @@ WHOLE
 |---|---|
 | Prefetching to the second cache and not the first | Reads of 21,000 headers 20.5 to 18.7 ms, in alternate blocks of one process |
 | Comparing leaves in batches, and passing equal children unread | 21,000 differences took 546 ms, and now 277. With pages it was 407, and is now 324 |
-RESIZE
+| Resizing a header within its tile | A migration's roots took 6.0 and 6.3 µs a call, and now 4.9 and 4.7. With pages they took 5.8 and 5.4 |
 | Tiles of 8 KiB | Not taken. In memory 21,000 headers took 84 ms against 93, and evicted 239 against 201 |
 | Reading a missed tile into a warm buffer, and copying it | None, and taken out: reads took 110 and 118 ms against 102 and 111 |
 
@@ -70,10 +81,12 @@ The next step would be a log of changed items for each commit, with the branches
   a pace that is still counted in pages, and smaller files for the branches above tiles.
 - **Making a tile anew for every change of length made a migration's roots slower than 0.8.0's.** I had put the cost at 1 µs without measuring it.
 - **Sync must still name pages.** With tiles as its unit, a node that is ten blocks behind would fetch five times as much, by estimate. So both sides now read and hash the tiles of a chunk that differs, where they read only branches before. That cost was not measured.
+- **Every node first took format 5 at its start,** and a test of the rolling update failed: until the raise a validator may go back to 0.8.0. Now the format follows the protocol, in both directions.
 - The node first loaded its headers only while no migration was recorded. A closed one stays recorded, so a chain that had migrated would never have loaded them.
 
 ## Open
 
+- A node that runs through the raise to protocol 6 gets tiles only at its next start. Until then each page counts as a tile, which takes more memory and was not timed in a block.
 - Evicted tiles free their memory only for other tiles, unless whole pages of the allocator empty. A lower limit therefore stops growth, and gives back less than it drops.
 - A tile that a sweep has rewritten stays out of memory until a call needs it or the migration ends.
 - `rehearse` does not load the tiles first, so its first blocks are those of a cold node.
