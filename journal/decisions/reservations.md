@@ -55,6 +55,7 @@ Reading the finished code showed one more fault. A peer's label could backdate a
 
 ## What it costs
 
+- If leaders' fuses keep blocks far below their limit while a node is flooded, accepted calls expire. 0.8.0's margin of seven covered blocks of a fifth.
 - In a backlog an accepted call can wait for 40 blocks. 0.8.0 promised about five, and queued far more.
 - On dozens of validators, a node that suddenly gets all the traffic queues part of it in the first block. It cannot know that the other nodes have not got as much. Those calls still run within two blocks.
 - A call with fewer than f + 3 blocks left is only queued, since f leaders could take nothing.

@@ -203,3 +203,15 @@ fn a_leader_takes_the_news_that_a_copy_is_claimed_and_runs_it_before_older_ones(
     queue.copy_labelled(2, Label(0x2000_0000_03a0_0000), 2);
     assert_eq!(queue.offered(), [2, 1]);
 }
+
+/// As when every leader's fuse blows, the node gets a fifth of an even share of each block.
+#[test]
+#[should_panic(expected = "known issue: accepted calls expired")]
+fn known_issue_nothing_accepted_expires_while_blocks_hold_a_fifth_of_their_limit() {
+    let mut queue = queue_among(4);
+    (0..2000).for_each(|number| _ = queue.pay(0, number));
+    while queue.count() > 0 {
+        let expired = queue.run(queue.offered().into_iter().take(CAPACITY / 20));
+        assert!(expired.is_empty(), "known issue: accepted calls expired");
+    }
+}

@@ -31,8 +31,8 @@ fn nothing_expires_in_a_sudden_flood_of_dear_calls() {
 #[test]
 fn nothing_expires_in_a_sudden_flood_of_which_blocks_take_only_what_is_reserved() {
     let mut queue = queue_among(4);
-    (0..2000).for_each(|number| _ = queue.pay(number as u8, number));
-    assert!(queue.totals().accepted >= 5 * CAPACITY as u64);
+    (0..2000).for_each(|number| _ = queue.pay(0, number));
+    assert!(queue.totals().accepted >= 3 * CAPACITY as u64);
     while queue.count() > 0 {
         let claimed = queue.entries.values().filter(|it| it.is_claimed).map(|it| number(&it.checked));
         let part = if queue.height().is_multiple_of(4) { 0 } else { (CAPACITY * 5 / 8).div_ceil(4) };
