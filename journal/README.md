@@ -117,6 +117,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [tiles.md](decisions/tiles.md) | Keep the headers as the trie's own leaves of 4 KiB, and change them in place |
 | [one-pass.md](decisions/one-pass.md) | Give each call its turn at each account, in place of guessing and settling |
 | [no-forecasts.md](decisions/no-forecasts.md) | Give blocks fixed limits, and move the cursor by what validators report as staged |
+| [honest-weight.md](decisions/honest-weight.md) | One honest weight, and a capacity that operators choose (open in part) |
 | [reservations.md](decisions/reservations.md) | Make a 202 a reservation in a block of known weight |
 | [convert-once.md](decisions/convert-once.md) | End a chunk at a key, and the design of a saved second tree |
 | [reading-ahead-in-a-fold.md](decisions/reading-ahead-in-a-fold.md) | Keep a fold's payments off the disk inside their block |
@@ -278,8 +279,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k134-long-lived-outcomes-weigh-nothing.md](bugs/budget/k134-long-lived-outcomes-weigh-nothing.md) | A long-lived call's outcome weighed nothing |
 | [k145-swept-passes-the-ceiling.md](bugs/budget/k145-swept-passes-the-ceiling.md) | `swept` rose by more than the ceiling (no bug) |
 | [k150-several-steps-that-cannot-be-staged.md](bugs/budget/k150-several-steps-that-cannot-be-staged.md) | A leader took more steps that cannot be staged than a returning validator could run |
-| [late-commits-after-a-restart.md](bugs/budget/late-commits-after-a-restart.md) | A restarted validator can commit nothing for 5 s, while it votes (open) |
-| [lightened-step.md](bugs/budget/lightened-step.md) | A step that counts as staged can convert in its block |
+| [late-commits-after-a-restart.md](bugs/budget/late-commits-after-a-restart.md) | A restarted validator can commit nothing for 5 s, while it votes |
+| [lightened-step.md](bugs/budget/lightened-step.md) | A step that counts as staged can convert in its block (open) |
 | [long-absence.md](bugs/budget/long-absence.md) | A validator that was away for over 32 blocks replayed them over its budget |
 | [long-lived-ids-slow-every-later-block.md](bugs/budget/long-lived-ids-slow-every-later-block.md) | Long-lived ids slowed every later block (K135) |
 | [lost-staging.md](bugs/budget/lost-staging.md) | A restart loses staged work, and the next blocks pass the budget (not fixed, but no longer counted) |
@@ -297,7 +298,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [retry-behind-jobs.md](bugs/budget/retry-behind-jobs.md) | After a repair, large accounts kept a fold from being staged |
 | [seeds-of-the-new-pace.md](bugs/budget/seeds-of-the-new-pace.md) | What new seeds found in the new pace |
 | [short-pause-in-fold.md](bugs/budget/short-pause-in-fold.md) | A short pause in a migration made later blocks overrun |
-| [short-replay-is-never-skipped.md](bugs/budget/short-replay-is-never-skipped.md) | With short blocks, a restored validator can miss its deadline (open) |
+| [short-replay-is-never-skipped.md](bugs/budget/short-replay-is-never-skipped.md) | With short blocks, a restored validator can miss its deadline |
 | [slow-replay.md](bugs/budget/slow-replay.md) | A slow validator passes its budget in full blocks that it missed |
 | [slower-validator-overruns.md](bugs/budget/slower-validator-overruns.md) | A much slower validator overruns, and refuses clients in a migration (open) |
 | [step-that-cannot-be-staged.md](bugs/budget/step-that-cannot-be-staged.md) | A very expensive step that could not be staged passed the budget |

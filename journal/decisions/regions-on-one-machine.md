@@ -23,3 +23,20 @@ On an idle 32-core EPYC:
 | H to F | 36; 30; 30 s |
 
 Nothing expired, and every answer was right. These are the faults of the run on 60 machines, but far milder: this processor is faster, the ledger is a quarter of the size, and no tunnel shares the cores. So passing it is necessary, and not enough.
+
+## The old pace beside the new, both with tiles and one pass
+
+Three alternating runs on an idle 32-core EPYC. The old pace and pool were cef0b4f3 with the cheaper calls applied. The new ones were 570fdb3c, which adopted chunks in one splice and had a cheaper trial. **All six runs missed,** and in all six every answer was right and nothing expired.
+
+| Measure | Forecasts | A fixed limit |
+|---|---|---|
+| Blocks over the budget, waits included | 1; 3; 1 | 2; 2; 2 |
+| The slowest block, always the wandering host's | 2,777; 2,776; 3,639 ms, at H | 2,404; 2,585; 2,119 ms, in the backlog |
+| Blocks with a p99 over 10 s; the worst | 0; 0; 7, 20.4 s | 0; 1, 14.9 s; 0 |
+| The backlog's worst p99 | 22.6; 22.8; 23.5 s | 17.8; 18.2; 17.9 s |
+| H to F | 36; 36; 54 s | 24; 37; 48 s |
+| From the upload to F | 175; 175; 192 s | 114; 128; 138 s |
+
+So cheaper calls alone do not save the forecasts: they still miss a host that slows down. The fixed limit kept the budget on that host from H to F, and its overrun has a plain cause.
+A full block held 54,000 to 55,000 calls, since busy accounts weigh less, and at a quarter to a half of its speed that host is below the minimum machine. Calls took it 1.5 to 1.8 s, and signatures 0.5 to 0.7.
+The other overrun of each run was a wait of a validator that was catching up. The block with a p99 of 14.9 s was not traced. The shorter time from the upload is the trial's gain, and not the pace's.

@@ -86,8 +86,19 @@ impl Clients {
 
 #[test]
 fn nothing_accepted_expires_in_a_long_threefold_overload() {
+    accepted_of_a_long_overload();
+}
+
+#[test]
+#[should_panic(expected = "known issue: it was only queued")]
+fn known_issue_a_long_overload_has_a_full_block_accepted_in_each() {
+    assert!(accepted_of_a_long_overload() >= 60 * BLOCK, "known issue: it was only queued");
+}
+
+fn accepted_of_a_long_overload() -> usize {
+    let mut clients = Clients::default();
     simulate_with(VALIDATORS, 1, async |cluster| {
-        let (mut clients, everyone) = (Clients::default(), Vec::from_iter(0..VALIDATORS));
+        let everyone = Vec::from_iter(0..VALIDATORS);
         for _ in 0..60 {
             clients.offer(cluster, 3 * BLOCK, &everyone).await;
         }
@@ -101,6 +112,7 @@ fn nothing_accepted_expires_in_a_long_threefold_overload() {
         assert!(clients.ran(cluster) >= 60 * BLOCK);
         assert!(clients.taken.len() >= 55 * counts[0], "only {} were taken", clients.taken.len());
     });
+    clients.taken.len()
 }
 
 /// No node leads a block within a call's life, so each depends on forwarding.
