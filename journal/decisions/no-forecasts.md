@@ -34,6 +34,9 @@ These are modelled machines. Equal ones stage 166 steps a slot.
 
 Nine known-issue tests of the simulator pass now: four of full blocks beside a slow validator, a validator at a fifth of the speed, a nearly full disk, a late block, a liar under a ceiling, and a short pause.
 
+On real processes, two validators of 0.8.0 and two of this build migrated 5 million accounts under 1,500 transfers a second, with one core each. Each led one of the four blocks, which took 111 to 165 steps.
+None overran, and the slowest payment took 7.5 s. That is one run.
+
 ## Wrong guesses
 
 - **"No slack is needed."** A validator that has missed A blocks at full speed needs 1.15 to 1.3 A to replay them beside the new ones, and has A + 10. The model's absences of 40 blocks under full load missed that.
