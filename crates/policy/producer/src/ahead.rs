@@ -1,7 +1,7 @@
 //! The next block's sweep: what a node runs ahead of the proposal, and how it gets to where a block ends.
 //!
-//! From protocol 6 on, staged work is adopted in one splice once the block's end is known. Any other sweep runs step by
-//! step before the slot, so that its time is known when the node reports it.
+//! A sweep runs step by step before the slot, so that its time is known when the node reports it. With [`SPLICES`],
+//! protocol 6 adopts staged work in one splice instead, once the block's end is known.
 
 use crate::{
     Effort, Machine,
@@ -15,6 +15,11 @@ use stepwise_types::{Block, Hash, Leg, Position};
 
 /// A job that runs steps ahead ends after this long, so that a proposal does not wait for many.
 const SLICE: Duration = Duration::from_millis(20);
+
+/// Whether validators of protocol 6 report positions, and adopt a chunk in one splice. That saves about 0.5 ms a step. It
+/// is off because no fuse times such a chunk beforehand, and a reach can include work that the block must do itself. Turn
+/// it on once a reach leaves that out. See `journal/decisions/no-forecasts.md`.
+const SPLICES: bool = false;
 
 /// What becomes of a step that could be staged, and is not.
 #[derive(Clone, Copy, PartialEq)]
@@ -196,7 +201,7 @@ impl Ahead {
     }
 
     fn splices(&self, unstaged: Unstaged) -> bool {
-        self.draft.ends_at_key() && self.can_be_staged && unstaged == Unstaged::Waits
+        SPLICES && self.draft.ends_at_key() && self.can_be_staged && unstaged == Unstaged::Waits
     }
 
     /// Whether another step is within the limits and the fuse. The first always is.
