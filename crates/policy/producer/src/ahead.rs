@@ -99,6 +99,10 @@ impl Ahead {
     pub fn prepare(mut self, unstaged: Unstaged, machine: &dyn Machine) -> Result<Outcome, Fault> {
         let (end, limits, splices) =
             (machine.now() + SLICE, self.draft.parent().limits(), self.splices(unstaged));
+        // The last step of a merge would otherwise fill up with deletions.
+        let start =
+            self.draft.parent().position()?.filter(|_| self.draft.ends_at_key() && self.can_be_staged);
+        let merge_end = start.filter(|it| it.leg == Leg::Merging).map(|it| before_deletions(&it));
         while !splices
             && self.draft.can_step()
             && self.has_room(&limits, unstaged)
@@ -107,7 +111,14 @@ impl Ahead {
             if machine.now() >= end {
                 return Ok(Outcome::Drafted(self));
             }
-            self.advance(machine, Draft::step)?;
+            let steps = self.draft.steps();
+            match &merge_end {
+                Some(end) => self.advance(machine, |draft| draft.sweep_to(end, steps + 1))?,
+                None => self.advance(machine, Draft::step)?,
+            }
+            if self.draft.steps() == steps {
+                break;
+            }
         }
         self.is_ready = true;
         let parent = self.draft.parent();
@@ -155,7 +166,7 @@ impl Ahead {
         // Its files may have been damaged since it reported them.
         let reach = self.stager.reach(self.draft.parent()).unwrap_or_default();
         // Deletions cannot be staged, so they are left to later blocks, which run them under the fuse.
-        let reach = Position { leg: Leg::Deleting, key: Vec::new(), done: 0, ..reach }.min(reach);
+        let reach = before_deletions(&reach).min(reach);
         self.advance(machine, |draft| {
             ends.iter().try_for_each(|(end, most_steps)| draft.sweep_to(end.min(&reach), *most_steps))
         })?;
@@ -259,6 +270,10 @@ impl Ahead {
         self.opening += timed(machine, || self.draft.drop_spoiled()).1;
         self.moves.retain(|it| it.from < self.draft.steps());
     }
+}
+
+fn before_deletions(of: &Position) -> Position {
+    Position { leg: Leg::Deleting, key: Vec::new(), done: 0, ..*of }
 }
 
 fn time<'a>(moves: impl IntoIterator<Item = &'a Move>) -> Duration {
