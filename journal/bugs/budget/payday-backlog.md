@@ -1,4 +1,4 @@
-# A backlog never drains beside a slow validator (a limit)
+# A backlog never drains beside a slow validator (open)
 
 **This is a machine below the minimum,** since [fixed limits](../../decisions/no-forecasts.md). Blocks hold the capacity whatever one validator does. That payday needs 28,000 calls a block, which take the half-speed machine 1.84 s: no order of work fits that in half of 2 s.
 
