@@ -1,7 +1,7 @@
 """Finds whether four validators carry a rate of standard traffic, with every answer checked.
 
-They run marrow-v2, or with `--migrate` they migrate to it. A new chain starts with small blocks, so the figures
-leave out the first ones. docs/reference/performance.md has the results.
+They run marrow-v2, or with `--migrate` they migrate to it. The figures leave out the first blocks, in which
+caches are cold. docs/reference/performance.md has the results.
 """
 
 import argparse
@@ -96,6 +96,9 @@ def main() -> int:
     built = CODE.parents[2] / "target/release/stepwise"
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rate", type=int, default=20_000, help="transfers a second (%(default)s)")
+    parser.add_argument(
+        "--capacity", type=int, help="the chain's, which must hold that rate (the default one)"
+    )
     parser.add_argument("--cores", type=int, default=2, help="for each validator (%(default)s)")
     parser.add_argument("--migrate", action="store_true", help="measure the blocks from H to F")
     parser.add_argument("--slow", action="store_true", help="stop one validator for half of the time")
@@ -110,7 +113,7 @@ def main() -> int:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="stepwise-bench-")))
         network = Capacity(options.binary.resolve(), options.cores, folder, cleanup)
         network.client = (options.client or options.binary).resolve()
-        network.has_slow = options.slow
+        network.has_slow, network.capacity = options.slow, options.capacity
         network.prepare(options.accounts, is_converted=not options.migrate)
         blocks = None if options.migrate else options.blocks
         report, heights, spent = network.run(options.rate, options.warm_blocks, blocks)

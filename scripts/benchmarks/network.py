@@ -36,6 +36,8 @@ class Network:
         # What sends and judges the load. It may be a later release than the validators.
         self.client = binary
         self.block_time = "6s"
+        # Transfers a second, if not the default.
+        self.capacity: int | None = None
         cores = sorted(os.sched_getaffinity(0))
         self.validator_cores = [cores[index * each : (index + 1) * each] for index in range(validators)]
         self.client_cores = cores[validators * each :] or cores
@@ -102,11 +104,12 @@ class Network:
 
     def found(self) -> None:
         """Writes the validators' homes."""
-        # A devnet sizes its threads and its block weight by the cores that it sees.
+        # A devnet sizes its threads by the cores that it sees.
         cores = [core for own in self.validator_cores for core in own]
         nodes = self.call(
             f"devnet up --dir net --genesis genesis --block-time {self.block_time} --validators",
             len(self.validator_cores),
+            *(["--capacity", self.capacity] if self.capacity else []),
             cores=cores,
         )["nodes"]
         self.call("devnet down --dir net")
