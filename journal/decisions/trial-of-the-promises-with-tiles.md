@@ -17,6 +17,7 @@ The others are killed, or lose power, just after they begin to write at their fi
 | 9100 | 928fefb5 | A roll in the migration to v2, 60,000 accounts | 9,455 | 3 | Held |
 | 9103 | 928fefb5 | A roll in the fold, 100,000 accounts | 12,644 | 11 | Held |
 | 9104 | 928fefb5 | A roll in the migration to v2, 300,000 accounts, nearly four times the traffic, a flood | 55,376 | 10 | Failed the rule on floods |
+| 9110 | b2386745 | As 9102, with faulty conversions, parked items and a repair | 32,785 | | Held |
 | 9111 | b2386745 | A roll in the fold with an archive, and restores from 0.8.0's snapshot | 9,239 | 3 | Failed the check of one archive |
 
 Every roll reached protocol 6 by itself in mid-migration, finished, and passed `verify`. With 370 MiB of free disk a validator kept its old format and voted. With 480 MiB a small store was converted.
@@ -32,11 +33,12 @@ A second run of that seed, made to read the message, failed alike. The archive o
 
 ## Accepted calls that never ran
 
-In the five runs 376 calls with a 202 never ran. For 269 the node was stopped, for 31 it was paused or cut off, and for 76 the key was revoked. The manual named only the first cause, and now names all.
+In the six runs 452 calls with a 202 never ran. For 320 the node was stopped, for 50 it was paused or cut off, for 80 the key was revoked, and one was held. The manual did not name pauses, partitions or revoked keys, and now does.
+The last got its 202 from a validator that was waking from a pause, when the chain had already reached the call's expiry. The checker excuses that near a fault, but a node that lags can so give a 202 that it cannot keep.
 
 ## Not checked
 
-- The budget, since the cores were shared. 39 of 10,595 timings of a block passed it, 38 of them in seed 9104.
+- The budget, since the cores were shared. 46 of 14,684 timings of a block passed it, 38 of them in seed 9104.
 - Lying validators, the sweep's speed, the order of a backlog, and more than four validators.
 - A store that takes seconds to convert, or whose tiles do not fit in memory.
 - A roll without a ceiling on the sweep. Each had one, so that the migration would outlast it.
