@@ -14,7 +14,7 @@ A failing check may not be loosened, deleted, retried or renamed. Three decision
 4. **Lagging finality.** Its case is deleted, although a leader still leaves its block empty at a lag of eight. No test was found that demands this.
 5. **Blocks that hold less than nodes expect.** `nothing_accepted_expires_while_blocks_hold_less_...`, `..._when_many_flood_at_once` and six tests of floods lost that fault: nodes are now told the true size. One expected failure stands for them all.
 6. **`a_flooding_member_leaves_room_for_others`.** The others had as many calls accepted as the flooder (89 and 90). They now need 160 beside its 383. More is accepted, but the equality is no longer checked.
-7. **`any_runtime_gives_the_serial_result_whatever_its_hints`** spreads 32 cases over two protocols, with and without buckets. Its former setting gets about 8, where it had 24.
+7. **`any_runtime_gives_the_serial_result_whatever_its_hints`** spreads 32 cases over two protocols, with and without buckets. Its former setting gets about 8, where it had 24. It has since been given 96, which restores that.
 
 **Three checks that passed are now expected failures.** Each keeps its scenario and bound, and the README lists it. They are regressions of the product, which the decisions do not cover:
 

@@ -189,13 +189,16 @@ fn optional<'a, P, T>(part: &'a Option<P>, make: impl FnOnce(&'a P) -> Option<T>
     part.as_ref().map_or(Some(None), |part| make(part).map(Some))
 }
 
+/// Runs a check in the interpreter, which reports each problem.
+type Interpreter<'a> = &'a dyn Fn(&mut dyn FnMut(Problem));
+
 impl Upgrade {
     /// Holds each compiled check against the interpreter on one account, for tests. Gives how many of them leave the
     /// account to the interpreter, or else the problem that one has overlooked.
     pub fn cross_check(&self, account: &str, old: &[Item], new: &[Item]) -> Result<usize, Problem> {
         let (old, new) = (Items::Listed(old), Items::Listed(new));
         let (mut doubts, mut overlooked) = (0, None);
-        let mut judge = |vouched: Option<()>, interpret: &dyn Fn(&mut dyn FnMut(Problem))| match vouched {
+        let mut judge = |vouched: Option<()>, interpret: Interpreter| match vouched {
             Some(()) => interpret(&mut |problem| overlooked = Some(problem)),
             None => doubts += 1,
         };

@@ -241,7 +241,7 @@ fn a_provisional_upgrade_gives_the_serial_result() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(32))]
+    #![proptest_config(ProptestConfig::with_cases(96))]
 
     #[test]
     fn any_runtime_gives_the_serial_result_whatever_its_hints(
