@@ -113,7 +113,7 @@ class Job(Day):
         )
         return json.loads(report.read_text())
 
-    def validator(self, number: int, *, is_slow: bool = False) -> None:
+    def validator(self, number: int, *, is_slow: bool = False, wanders: bool = False) -> None:
         (home,) = self.folder.glob(f"hosts/*/node{number}")
         log = self.cleanup.enter_context((self.folder / f"node{number}.log").open("a"))
         command = [self.options.binary.resolve(), "node", "--home", home, "--stop-with-stdin"]
