@@ -6,6 +6,7 @@ use stepwise_consensus::Wait;
 use stepwise_node::Halt;
 
 pub fn check(record: &Record) -> Result<()> {
+    let unstaged = stepwise_state::Fault::Unstaged(String::new()).to_string();
     for stop in &record.stops {
         let has_cause = match &stop.halt {
             Halt::Disagreement { .. } => false,
@@ -13,6 +14,8 @@ pub fn check(record: &Record) -> Result<()> {
             Halt::Fault { reason, .. } if reason.contains(&Wait::MarkLost.to_string()) => {
                 stop.has_empty_witness
             }
+            // Damage to a staged file costs only a restart.
+            Halt::Fault { reason, .. } if stop.had_damage && reason.ends_with(&unstaged) => true,
             Halt::Fault { damaged: false, .. } => stop.had_failing_disk,
         };
         ensure!(has_cause, "a node halted without cause: {stop:?}");

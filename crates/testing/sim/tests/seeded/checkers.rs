@@ -270,6 +270,23 @@ fn a_halt_for_a_lost_mark_needs_an_empty_witness_which_excuses_no_other() {
 }
 
 #[test]
+fn a_halt_for_a_changed_staged_file_needs_damage_which_excuses_no_other() {
+    let stop = |reason: &str, had_damage| Stop {
+        site: 1,
+        halt: Halt::Fault { height: 3, reason: reason.to_owned(), damaged: false, unlinked: false },
+        had_failing_disk: false,
+        had_damage,
+        has_empty_witness: false,
+    };
+    excuses(
+        "halts",
+        |record| record.stops.push(stop("7.segment was changed after it was staged", false)),
+        |record| record.stops[0].had_damage = true,
+    );
+    catches("halts", |record| record.stops.push(stop("state disk: write failed", true)));
+}
+
+#[test]
 fn a_root_that_is_not_the_offline_one() {
     catches("offline", |record| record.chain.last_mut().unwrap().block.header.ledger_root = Hash::default());
     catches("offline", |record| record.before_migration = None);
