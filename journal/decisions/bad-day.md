@@ -137,3 +137,27 @@ Finality p99 was 50 s, 118,995 payments stayed out, 340 accepted ones expired, a
 - How long do the trial and H to F take for 20 million accounts, with the cursor bound by the slowest report?
 
 The smallest cluster that answers them is the target's: 60 two-core validators and a client, for one run to `marrow-v2`.
+
+**It missed by more than 0.8.0 did.** The build was f841f8c6, with the splice switched off. Seeding took the hosts 56 to 97 s, all had AVX-512 IFMA, and one with 73 s was the slow host.
+
+| Measure | Must | 0.8.0 | Now |
+|---|---|---|---|
+| H to F | 45 s | Over 168 s | **Not finished.** It was at 72% after 88 blocks, or about 530 s, when I ended the run |
+| Finality p99 in the migration | 10 s | 101 s | **130 s** |
+| Block times over 2 s | 0 | 127 of 2,820 | **189 of 6,089.** The worst took 6.0 s |
+| Finality p99 before H | 10 s | 24 s | 7.5 s, and no overrun in 2,069 block times |
+| The trial | | Incomplete | 17 to 69 s, in a notice of 36 blocks |
+| Peak memory | 4 GiB | | **5.7 GiB** |
+
+None of 2,129,521 calls and 638,921 reads was lost, wrong, expired or unchecked, and the roots agreed. The region never returned, and `verify` was not reached.
+
+**The cause, as far as the logs show: the ledger fell out of the page cache.** A machine has 8 GiB. In the migration a node held 5.0 GiB, which left 2.5 GiB of cache for a store of 3.8 GB.
+
+- Blocks then read the disk. On one node, the threads of blocks and of the pool had read 5.2 GB by block 110, and still read 10 MB a second. A call went from 28 µs before H to 84 in the median block, with the processors idle for three quarters of the time.
+- Leaders' fuses stopped blocks at about 12,000 of 19,800 calls, so the backlog grew.
+- Steps ran ahead until their fuse of 500 ms, which allowed about 7 a block, although validators had staged hundreds. I take it that adopting a step reads the disk too. That was not profiled.
+
+So two designs failed together. Resident tiles hold the headers a second time, beside the page cache, and nothing bounds the heap in a migration. And a step that is timed before the slot ties the pace to the disk, which the splice would not.
+I had expected the slow host to be the limit. Before H it took 762 ms for the standard traffic in the median block, against 568 for all. Twice that traffic is the default capacity, so by that rate **neither runs a full block in half the budget.**
+
+[The benchmark on one machine](regions-on-one-machine.md) showed none of this, since it caps neither memory nor disks, and has a quarter of the accounts. It needs both caps before the next run on 60.

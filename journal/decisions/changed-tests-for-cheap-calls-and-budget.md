@@ -75,3 +75,8 @@ A failing check may not be loosened, deleted, retried or renamed. Three decision
 | `load`'s judge and the demo | On a ledger other than Marrow, the judge predicts no call and follows one field, and `--code` needs no second currency. The demo's blocks hold twice its traffic, which no list named | Unchanged for Marrow. The report says what it left unjudged |
 | Authors' checks | A first version needs no `inherits`. The guide's `upgrade run` rehearses with 30 s blocks | New cases only |
 | Plumbing | `Expected::One`, a second argument of `Adverts::own`, the purse of the VM's harness, the offline fixture's `Sweep`, moved tests of cgroups and of a fuzzer, and `Capacity` in the fuzzer, the judge and the tests of every reason and block | As strict |
+
+## The simulator's check of halts
+
+Seed 15 of `migrations::a_few_seeds_keep_every_promise` failed it. The simulator had flipped bytes on a node's disk, and four seconds later that node halted because a staged file had changed. That is the documented restart for such damage, which the check did not know: it took any halt without lost data for a failing disk.
+It now accepts that one reason on a node whose disk was damaged. A new test shows that the reason needs the damage, and that the damage excuses no other such halt. Seeds, faults and limits are unchanged.
