@@ -151,6 +151,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [cost-of-the-margin.md](decisions/cost-of-the-margin.md) | What the margin, the lists of owners and the guards against panics cost |
 | [cost-of-0.8.md](decisions/cost-of-0.8.md) | What 0.8.0's fixes cost in capacity, memory and availability |
 | [cost-of-the-door.md](decisions/cost-of-the-door.md) | What a call costs before its block |
+| [cheap-calls-beside-0.8.0.md](decisions/cheap-calls-beside-0.8.0.md) | Tiles and one pass miss five of six musts |
 | [comparing-records-costs-the-modules-time.md](decisions/comparing-records-costs-the-modules-time.md) | A full comparison of records costs what the modules take |
 
 ## Trials, reviews and verdicts
