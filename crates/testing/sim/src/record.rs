@@ -146,6 +146,8 @@ pub struct Stop {
     pub had_failing_disk: bool,
     /// Whether a stored byte of it has been flipped.
     pub had_damage: bool,
+    /// The files in which one was flipped since the process started.
+    pub flipped: Vec<String>,
     /// Whether its witness held no mark.
     pub has_empty_witness: bool,
 }

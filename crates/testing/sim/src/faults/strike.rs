@@ -218,7 +218,9 @@ impl Run {
             let size = disk.open_read_only(name).and_then(|file| file.size()).expect("it was listed");
             // The newest bytes are the likeliest to be in use.
             let reach = world.pick(&[size, size.min(2000)]).max(1);
-            disk.flip(name, size.saturating_sub(1 + world.below(reach as usize) as u64));
+            if disk.flip(name, size.saturating_sub(1 + world.below(reach as usize) as u64)) {
+                watch.flipped.push(name.clone());
+            }
         }
     }
 

@@ -75,6 +75,8 @@ pub struct Watch {
     pub has_failing_disk: bool,
     pub had_failing_disk: bool,
     pub had_damage: bool,
+    /// The files in which a byte was flipped since the process started.
+    pub flipped: Vec<String>,
     pub had_damaged_votes: bool,
     /// Whether this process has had failing or damaged consensus storage, on which the library panics.
     pub may_panic: bool,
@@ -261,6 +263,7 @@ impl Watch {
             has_failing_disk: false,
             had_failing_disk: false,
             had_damage: false,
+            flipped: Vec::new(),
             had_damaged_votes: false,
             may_panic: false,
             height: 0,
@@ -277,6 +280,7 @@ impl Watch {
 
     /// Prepares for a process that must not vote below `least`.
     pub fn before_start(&mut self, site: &mut Site, least: Height) {
+        self.flipped.clear();
         self.may_panic = self.had_damaged_votes || self.may_panic && self.has_failing_disk;
         site.machine.allow_panics(self.may_panic);
         site.failed_runs = self.panics;
@@ -379,6 +383,7 @@ impl Watch {
                 halt: halt.clone(),
                 had_failing_disk,
                 had_damage,
+                flipped: self.flipped.clone(),
                 has_empty_witness: !site.has_mark(),
             });
         }

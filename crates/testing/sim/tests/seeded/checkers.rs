@@ -246,6 +246,7 @@ fn a_halt_without_cause_and_a_stall() {
             halt,
             had_failing_disk: true,
             had_damage: false,
+            flipped: Vec::new(),
             has_empty_witness: false,
         });
     });
@@ -259,6 +260,7 @@ fn a_halt_for_a_lost_mark_needs_an_empty_witness_which_excuses_no_other() {
         halt: Halt::Fault { height: 3, reason: wait.to_string(), damaged: false, unlinked: false },
         had_failing_disk: has_bad_disk,
         had_damage: has_bad_disk,
+        flipped: Vec::new(),
         has_empty_witness,
     };
     excuses(
@@ -270,20 +272,21 @@ fn a_halt_for_a_lost_mark_needs_an_empty_witness_which_excuses_no_other() {
 }
 
 #[test]
-fn a_halt_for_a_changed_staged_file_needs_damage_which_excuses_no_other() {
-    let stop = |reason: &str, had_damage| Stop {
+fn a_halt_for_a_changed_staged_file_needs_damage_to_that_file() {
+    let stop = |reason: &str, flipped: &str| Stop {
         site: 1,
         halt: Halt::Fault { height: 3, reason: reason.to_owned(), damaged: false, unlinked: false },
         had_failing_disk: false,
-        had_damage,
+        had_damage: true,
+        flipped: vec![flipped.to_owned()],
         has_empty_witness: false,
     };
     excuses(
         "halts",
-        |record| record.stops.push(stop("7.segment was changed after it was staged", false)),
-        |record| record.stops[0].had_damage = true,
+        |record| record.stops.push(stop("7.segment was changed after it was staged", "8.segment")),
+        |record| record.stops[0].flipped.push("7.segment".to_owned()),
     );
-    catches("halts", |record| record.stops.push(stop("state disk: write failed", true)));
+    catches("halts", |record| record.stops.push(stop("state disk: write failed", "7.segment")));
 }
 
 #[test]
