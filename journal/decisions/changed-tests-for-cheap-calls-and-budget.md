@@ -79,4 +79,4 @@ A failing check may not be loosened, deleted, retried or renamed. Three decision
 ## The simulator's check of halts
 
 Seed 15 of `migrations::a_few_seeds_keep_every_promise` failed it. The simulator had flipped bytes on a node's disk, and four seconds later that node halted because a staged file had changed. That is the documented restart for such damage, which the check did not know: it took any halt without lost data for a failing disk.
-It now accepts that one reason if a byte of that very file was flipped since the process started. A new test shows that damage to another file is no excuse, and that the damage excuses no other such halt. My first version took any earlier damage, which a second reader found too wide. Seeds, faults and limits are unchanged.
+It now accepts that one reason if a byte of that very file was flipped since the process started. A new test shows that damage to another file is no excuse, and that the damage excuses no other such halt. My first version took any earlier damage, which a second reader found too wide. Seed 15 passes the narrow one, which shows the cause. Seeds, faults and limits are unchanged.
