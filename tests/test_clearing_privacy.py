@@ -38,7 +38,9 @@ def test_a_long_search_does_not_point_at_anothers_payment(net):
     client, key = net.client("rival"), Key.load(net.folder / "net/keys/1.key")
     call = json.dumps({"transfer": {"from": "theirs", "to": "theirs", "amount": 0, "reference": "MANY"}})
     for _ in range(11):
-        payments = [client.sign(key, call, life=HANG_SECONDS) for _ in range(1000)]
+        # Asking the nodes for each would take minutes, and a new follower fetches only a few seconds' worth of blocks.
+        first = client.sign(key, call, life=HANG_SECONDS)
+        payments = [key.sign(call, net.chain, first.expires, starts=first.starts) for _ in range(1000)]
         net.ask("rival", "/v1/transactions", [json.loads(it.to_json()) for it in payments])
         paid = client.settle(payments[-1])
     path = f"/v1/payments?reference=MANY&to={paid.height}"

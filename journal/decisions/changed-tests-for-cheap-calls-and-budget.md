@@ -80,3 +80,8 @@ A failing check may not be loosened, deleted, retried or renamed. Three decision
 
 Seed 15 of `migrations::a_few_seeds_keep_every_promise` failed it. The simulator had flipped bytes on a node's disk, and four seconds later that node halted because a staged file had changed. That is the documented restart for such damage, which the check did not know: it took any halt without lost data for a failing disk.
 It now accepts that one reason if a byte of that very file was flipped since the process started. A new test shows that damage to another file is no excuse, and that the damage excuses no other such halt. My first version took any earlier damage, which a second reader found too wide. Seed 15 passes the narrow one, which shows the cause. Seeds, faults and limits are unchanged.
+
+## The long search
+
+`test_a_long_search_does_not_point_at_anothers_payment` failed twice on a busy machine, before it came to its assertion. It asked the nodes for their height before each of 11,000 signatures, which took six minutes and 1,229 blocks. Its new follower needs all blocks, and a follower fetches old ones for only 3 s.
+It now asks once for each thousand. The payments, their lives, the follower and the assertion are unchanged, and it takes 8 s. It still needs those few blocks to arrive within the 3 s.
