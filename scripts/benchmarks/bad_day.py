@@ -15,6 +15,7 @@ Each machine causes its own validator's faults, by watching the chain on the fir
   return      the return from a provisional upgrade
   1s, 500ms   a new block time. There are no faults after it
 
+Each validator leaves node.log and usage.jsonl in its home, and the client status.jsonl, for time_table.py.
 docs/reference/performance.md has the machines, the links and the figures.
 """
 
@@ -37,6 +38,7 @@ from typing import Any
 from migration import BUILT, ROOT, figures
 from network import Process, get, wait
 from uneven import PERIOD_MS, wander, withhold
+from usage import note
 
 CRASH_SECONDS = 30
 PAYDAY_SECONDS = 120
@@ -169,6 +171,7 @@ class Day:
                 self.spawn(*command, stdin=subprocess.PIPE, stdout=log, stderr=log),
                 threading.Event(),
             )
+            threading.Thread(target=note, args=(node, home / "usage.jsonl"), daemon=True).start()
             if is_slow:
                 threading.Thread(target=withhold, args=(node, PERIOD_MS // 2, ended), daemon=True).start()
                 threading.Thread(target=end_with_bad_day, args=(self.urls[0], ended), daemon=True).start()
@@ -235,7 +238,8 @@ class Day:
         deadline = time.monotonic() + self.options.cut
         with (self.folder / "status.jsonl").open("a") as file:
             while time.monotonic() < deadline:
-                print(json.dumps(status := wait(f"{self.urls[0]}/v1/status")), file=file, flush=True)
+                status = wait(f"{self.urls[0]}/v1/status")
+                print(json.dumps(status | {"seen": time.time()}), file=file, flush=True)
                 timing = status.get("block_time_change")
                 is_pending = status["upgrade"] or (timing and not timing["ending"])
                 if not is_pending and status["migration"]["phase"] != "migrating":
