@@ -15,7 +15,7 @@ Each machine causes its own validator's faults, by watching the chain on the fir
   return      the return from a provisional upgrade
   1s, 500ms   a new block time. There are no faults after it
 
-Each validator leaves node.log and usage.jsonl in its home, and the client status.jsonl, for time_table.py.
+Each validator leaves node.log and usage.jsonl in its home, for time_table.py.
 docs/reference/performance.md has the machines, the links and the figures.
 """
 
@@ -238,8 +238,7 @@ class Day:
         deadline = time.monotonic() + self.options.cut
         with (self.folder / "status.jsonl").open("a") as file:
             while time.monotonic() < deadline:
-                status = wait(f"{self.urls[0]}/v1/status")
-                print(json.dumps(status | {"seen": time.time()}), file=file, flush=True)
+                print(json.dumps(status := wait(f"{self.urls[0]}/v1/status")), file=file, flush=True)
                 timing = status.get("block_time_change")
                 is_pending = status["upgrade"] or (timing and not timing["ending"])
                 if not is_pending and status["migration"]["phase"] != "migrating":

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Prints where the time of a bad day went, as Markdown.
 
-It reads what bad_day.py leaves: the client's status.jsonl, and each validator's node.log and usage.jsonl.
-Copy them anywhere under one folder, each validator's into a folder of its own.
+It reads each validator's node.log and usage.jsonl, which bad_day.py leaves in its home.
+Copy them under one folder, each validator's into a folder of its own.
 """
 
 import argparse
@@ -20,14 +20,14 @@ from typing import Any
 
 GIB = 1 << 30
 
-
-def records(path: Path) -> list[Any]:
-    return [json.loads(line) for line in path.read_text().splitlines()]
+# A module reaches all validators within this time.
+UPLOAD_SECONDS = 30
 
 
 class Validator:
     def __init__(self, home: Path) -> None:
-        self.name, self.usage = home.name, records(home / "usage.jsonl")
+        self.name = home.name
+        self.usage = [json.loads(line) for line in (home / "usage.jsonl").read_text().splitlines()]
         lines = re.findall(r"(?m)^(\d{4}-\S+Z) +(.*)", (home / "node.log").read_text())
         self.log = [(datetime.fromisoformat(stamp).timestamp(), text) for stamp, text in lines]
         self.blocks: list[dict[str, float]] = [
@@ -98,16 +98,13 @@ def heading(*cells: str) -> str:
     return f"\n{row(*cells)}\n{'|---' * len(cells)}|"
 
 
-def phases(validators: list[Validator], statuses: list[Any], enactment: int) -> Iterator[Phase]:
-    pending = [it for it in statuses if it["upgrade"] and it["upgrade"]["terms"]["height"] == enactment]
-    migration = [it["migration"] for it in statuses if it["migration"]["enactment_height"] == enactment]
-    upload, finish = pending[0]["seen"], migration[-1]["finish_height"] or math.inf
-    yield Phase(
-        "Upload to ready", upload, {it: it.logged("tried the authorized code", upload) for it in validators}
-    )
-    start = median(it.reached(enactment) for it in validators[: len(validators) // 4 or 1])
-    yield Phase(f"Upload to H = {enactment}", upload, {validators[0]: start})
+def phases(validators: list[Validator], enactment: int, finish: int) -> Iterator[Phase]:
+    start = min(it.reached(enactment) for it in validators)
+    first = [at for at, text in validators[0].log if at < start and "tried the authorized code" in text]
+    upload = min(it.logged("tried the authorized code", first[-1] - UPLOAD_SECONDS) for it in validators)
+    yield Phase("Upload to a full trial", upload, {it: it.logged("covered=all", upload) for it in validators})
     stayed = [it for it in validators if it.reached(enactment - 1) < start]
+    yield Phase(f"Upload to H = {enactment}", upload, {it: it.reached(enactment - 1) for it in stayed})
     yield Phase(f"H to F = {finish}", start, {it: it.reached(finish) for it in stayed})
     away = [it for it in validators if it not in stayed]
     if away and (back := min(it.logged(" started ", start) for it in away)) < math.inf:
@@ -115,28 +112,28 @@ def phases(validators: list[Validator], statuses: list[Any], enactment: int) -> 
 
 
 def block_times(name: str, blocks: list[dict[str, float]]) -> str:
-    spent = sorted(it["total_ms"] + it["staging_ms"] for it in blocks)
+    spent = sorted(it["total_ms"] + it["recovery_ms"] for it in blocks)
     parts = ("transactions", "signatures_ms", "execution_ms", "sweep_ms", "commit_ms", "discarded_ms")
     medians = (f"{median(it[part] for it in blocks):.0f}" for part in parts)
     return row(name, len(spent), f"{median(spent):.0f}", spent[len(spent) * 99 // 100], spent[-1], *medians)
 
 
-def tables(validators: list[Validator], statuses: list[Any], enactment: int) -> Iterator[str]:
-    found = list(phases(validators, statuses, enactment))
+def tables(validators: list[Validator], enactment: int, finish: int) -> Iterator[str]:
+    found = list(phases(validators, enactment, finish))
     yield heading("Phase", "Machines", "Half", "90%", "Last", "The last three")
     yield from (it.row() for it in found)
     columns = ("The node computes", "Other work, such as sending", "Waits for the disk", "Stolen", "Idle")
     yield heading("Up to the 90%", "Whose", *columns, "MB/s read; written; sent", "Core-s each")
     slowest = max(found[0].ends, key=lambda it: found[0].ends[it])
     for phase in found:
-        machines = list(phase.ends) if len(phase.ends) > 1 else validators
+        machines = list(phase.ends)
         yield phase.shares("All", machines)
         if slowest in machines:
             yield phase.shares(slowest.name, [slowest])
     parts = ("Calls", "Signatures", "Execution", "Sweep", "Commit", "Discarded")
     yield heading("Blocks, in ms", "Count", "Median", "p99", "Worst", *parts)
     for phase in found[1:]:
-        machines = list(phase.ends) if len(phase.ends) > 1 else validators
+        machines = list(phase.ends)
         blocks = [it for one in machines for it in one.blocks if phase.start <= it["time"] <= phase.done(1)]
         if blocks:
             yield block_times(phase.name, blocks)
@@ -144,13 +141,7 @@ def tables(validators: list[Validator], statuses: list[Any], enactment: int) -> 
         it for one in validators for it in one.usage if found[0].start <= it["time"] <= found[-1].done(1)
     ]
     resident, cached = max(it["resident"] for it in notes) / GIB, min(it["cached"] for it in notes) / GIB
-    limits = Counter(
-        it["migration"].get("limited_by")
-        for it in statuses
-        if it["migration"]["enactment_height"] == enactment
-    )
     yield f"\nThe largest node held {resident:.1f} GiB, and the smallest page cache {cached:.1f} GiB."
-    yield f"Blocks, by what limited the sweep: {dict(limits)}."
 
 
 def main() -> None:
@@ -158,11 +149,13 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("folder", type=Path)
-    folder = parser.parse_args().folder
-    homes = sorted((it.parent for it in folder.rglob("usage.jsonl")), key=lambda it: (len(it.name), it.name))
-    validators, statuses = [Validator(it) for it in homes], records(next(folder.rglob("status.jsonl")))
-    for enactment in sorted({it["migration"]["enactment_height"] for it in statuses} - {None}):
-        print(*tables(validators, statuses, enactment), sep="\n")
+    parser.add_argument("enactment", type=int, help="the height H")
+    parser.add_argument("finish", type=int, help="the height F")
+    options = parser.parse_args()
+    homes = sorted(
+        (it.parent for it in options.folder.rglob("usage.jsonl")), key=lambda it: (len(it.name), it.name)
+    )
+    print(*tables([Validator(it) for it in homes], options.enactment, options.finish), sep="\n")
 
 
 if __name__ == "__main__":
