@@ -2,7 +2,7 @@
 
 use stepwise_types::{
     Header, Height, PublicKey,
-    limits::{EXPIRY_WINDOW, MAX_CALL_BYTES, MAX_ERROR_BYTES, MAX_LIFE_BLOCKS},
+    limits::{EXPIRY_WINDOW, MAX_CALL_BYTES, MAX_ERROR_BYTES, MAX_LIFE_BLOCKS, MAX_PAYMENT_LIFE_BLOCKS},
 };
 
 /// A failure of this node rather than of its input. It is never a result.
@@ -90,6 +90,15 @@ pub enum Rejection {
     /// It is long-lived, and the chain's protocol has no such format.
     #[error("a transaction can name a start only from protocol 4 on")]
     NoLongLives,
+    /// It is in an envelope, and the chain's protocol has no such format.
+    #[error("envelopes and payment ids need protocol 6")]
+    NoEnvelopes,
+    /// It has a payment id, and could outlive the record of that.
+    #[error("with a payment id, the expiry must be at most {MAX_PAYMENT_LIFE_BLOCKS} blocks after the start")]
+    PaymentLife,
+    /// The member has given its payment id to other calls.
+    #[error("other calls have run under this payment id, so none of these will")]
+    PaymentIdReused,
     /// The signer is not a member.
     #[error("{0} is not a member key")]
     NotMember(PublicKey),

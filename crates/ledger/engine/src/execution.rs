@@ -219,6 +219,9 @@ impl<'a> Execution<'a> {
         }
         let with_outcomes = if usage.outcomes > 0 { &body.transactions[..] } else { &[] };
         let by_identity = crate::calls::long_lived::record(&mut changes, parent, with_outcomes, &receipts)?;
+        let with_ids = if usage.payment_ids > 0 { &body.transactions[..] } else { &[] };
+        let payment_keys =
+            crate::calls::payment_ids::record(&mut changes, parent, time_ms, with_ids, &receipts)?;
         if system.rules().lists_past_code && system.code_hash != parent.system().code_hash {
             changes.past_code(&parent.system().code_hash);
         }
@@ -241,7 +244,7 @@ impl<'a> Execution<'a> {
             weight: self.sweep_weight + calls_weight,
             migration: system.progress(),
         };
-        let state = parent.child(tree, header, system, recent, by_identity)?;
+        let state = parent.child(tree, header, system, recent, (by_identity, payment_keys))?;
         Ok(Applied {
             state,
             receipts,

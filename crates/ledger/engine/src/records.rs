@@ -1,7 +1,7 @@
 //! The keys of the system range, and typed access to them.
 
 use crate::{
-    Fault, Keyring, Owner, Parked, Protocols, SigningKeys, System, item::account_key,
+    Fault, Keyring, Owner, Parked, PaymentRecord, Protocols, SigningKeys, System, item::account_key,
     migration::fold::Bookmark, migration::handovers::Handover,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -26,6 +26,8 @@ const TIMING: &[u8] = b"timing";
 const CAPACITY: &[u8] = b"capacity";
 const OUTCOME: &[u8] = b"transaction/";
 const PAYMENT: &[u8] = b"payment/";
+const PAYMENT_ID: &[u8] = b"payment-id/";
+const PAYMENT_QUEUE: &[u8] = b"payment-queue/";
 const GENESIS: &[u8] = b"genesis/";
 const CODE: &[u8] = b"code/";
 const PAST_CODE: &[u8] = b"past-code/";
@@ -226,6 +228,16 @@ impl Changes {
         [OUTCOME, PAYMENT].into_iter().try_for_each(|prefix| self.forget_before(tree, prefix, height, most))
     }
 
+    /// Keeps the record of a payment id, or forgets it.
+    pub fn payment(&mut self, key: &Hash, record: Option<&PaymentRecord>) {
+        self.0.insert([PAYMENT_ID, &key.0].concat(), record.map(encode));
+    }
+
+    /// Queues that record for deletion, by the height and the stamp of its latest call, or takes it off the queue.
+    pub fn queue_payment(&mut self, height: Height, key: &Hash, stamp_ms: Option<u64>) {
+        self.0.insert([PAYMENT_QUEUE, &height.to_be_bytes(), &key.0].concat(), stamp_ms.as_ref().map(encode));
+    }
+
     /// Puts a record on the list of writes that began at block `from`.
     pub fn written(&mut self, from: Height, name: &Hash) {
         self.0.insert(written_key(from, name), Some(Vec::new()));
@@ -272,6 +284,19 @@ pub(crate) fn with_written(tree: &Tree, source: &Tree) -> Result<Tree, Fault> {
 
 pub(crate) fn is_written(tree: &Tree, from: Height, name: &Hash) -> Result<bool, Fault> {
     Ok(tree.get(Range::System, &written_key(from, name))?.is_some())
+}
+
+pub(crate) fn payment(tree: &Tree, key: &Hash) -> Result<Option<PaymentRecord>, Fault> {
+    record(tree, &[PAYMENT_ID, &key.0].concat())
+}
+
+/// What [`Changes::queue_payment`] has queued, from the earliest height on.
+pub(crate) fn queued_payments(tree: &Tree) -> impl Iterator<Item = Result<(Height, Hash, u64), Fault>> {
+    under(tree, PAYMENT_QUEUE, &[]).map(|record| {
+        let (key, stamp_ms) = record?;
+        let (height, key) = decode(&key)?;
+        Ok((Height::from_be_bytes(height), key, decode(&stamp_ms)?))
+    })
 }
 
 /// The key of an epoch's record in the system range. The first epoch has none.

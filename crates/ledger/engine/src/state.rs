@@ -5,6 +5,7 @@ use crate::{
     QueryError, Rejection, Runtimes, System,
     calls::halted,
     calls::long_lived::LongLives,
+    calls::payment_ids::PaymentIds,
     calls::recent::Recent,
     error::clipped,
     governance::Governance,
@@ -41,6 +42,7 @@ pub struct State {
     members: Arc<[PublicKey]>,
     pub(crate) recent: Arc<Recent>,
     pub(crate) long_lives: LongLives,
+    pub(crate) payment_ids: PaymentIds,
     pub(crate) giants: Arc<KnownGiants>,
 }
 
@@ -141,6 +143,7 @@ impl State {
             genesis: Arc::new(genesis),
             members: records::members(&tree)?,
             long_lives: LongLives::after(&tree, header.height, Vec::new())?,
+            payment_ids: PaymentIds::default(),
             tree,
             header: Arc::new(header),
             recent: Arc::new(recent),
@@ -157,7 +160,7 @@ impl State {
         chain_id: Hash,
     ) -> Result<Self, Fault> {
         let (system, header) = (Arc::new(records::system_for_queries(&tree)?), Arc::new(header));
-        let (members, recent, long_lives, giants) = Default::default();
+        let (members, recent, long_lives, payment_ids, giants) = Default::default();
         let params = Arc::new(genesis.params);
         Ok(Self {
             runtimes,
@@ -170,6 +173,7 @@ impl State {
             members,
             recent,
             long_lives,
+            payment_ids,
             giants,
         })
     }
@@ -180,7 +184,7 @@ impl State {
         header: Header,
         system: System,
         recent: Recent,
-        by_identity: Vec<Receipt>,
+        (by_identity, payment_keys): (Vec<Receipt>, Vec<Hash>),
     ) -> Result<Self, Fault> {
         let long_lives = LongLives::after(&tree, header.height, by_identity)?;
         let has_decided = system.ballots.sequence > self.system.ballots.sequence;
@@ -195,6 +199,7 @@ impl State {
             members,
             recent,
             long_lives,
+            payment_ids: PaymentIds::after(payment_keys),
             giants: Arc::default(),
             ..self.clone()
         })
@@ -451,7 +456,7 @@ impl State {
     }
 
     /// Checks a transaction's size, expiry and signer for the next block.
-    pub(crate) fn check_envelope(&self, transaction: &Transaction) -> Result<(), Rejection> {
+    pub(crate) fn check_unsigned(&self, transaction: &Transaction) -> Result<(), Rejection> {
         if transaction.call.len() > MAX_CALL_BYTES {
             Err(Rejection::TooLarge)
         } else if let Err(rejection) = self.check_life(transaction) {

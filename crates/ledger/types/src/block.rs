@@ -80,7 +80,8 @@ pub struct Body {
     /// Approvals, uploads and readiness reports.
     #[borsh(deserialize_with = "read_governance")]
     pub governance: Vec<Message>,
-    /// Members' calls.
+    /// Members' calls, encoded as a [`CallList`](crate::CallList).
+    #[borsh(serialize_with = "crate::write_calls", deserialize_with = "crate::call_list::read_calls")]
     pub transactions: Vec<Transaction>,
 }
 

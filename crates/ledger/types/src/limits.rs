@@ -45,6 +45,27 @@ pub const EXPIRY_WINDOW: u64 = 100;
 /// The most blocks from a long-lived transaction's start to its expiry.
 pub const MAX_LIFE_BLOCKS: u64 = 1_000_000;
 
+/// The calls in one envelope.
+pub const MAX_ENVELOPE_CALLS: usize = 1024;
+
+/// The signed bytes of one envelope.
+pub const MAX_ENVELOPE_BYTES: usize = 256 << 10;
+
+/// The calls of envelopes in one block. Each takes far more memory than its few bytes there.
+pub const MAX_BLOCK_CALLS: usize = 1 << 20;
+
+/// The longest payment id, in bytes of UTF-8.
+pub const MAX_PAYMENT_ID_BYTES: usize = 64;
+
+/// The most blocks from the start to the expiry of an envelope with a payment id.
+pub const MAX_PAYMENT_LIFE_BLOCKS: u64 = 14_400;
+
+/// The record of a payment id stays for this many blocks after its last call ran, and for [`PAYMENT_ID_MS`].
+pub const PAYMENT_ID_BLOCKS: u64 = 43_200;
+
+/// Three days of block time.
+pub const PAYMENT_ID_MS: u64 = 3 * 24 * 3_600_000;
+
 /// The block times that a motion can set, in milliseconds.
 pub const BLOCK_TIMES_MS: std::ops::RangeInclusive<u64> = 100..=600_000;
 

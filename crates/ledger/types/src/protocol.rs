@@ -134,6 +134,8 @@ pub struct Rules {
     pub ends_chunks_at_keys: bool,
     /// Of the large accounts that only queries wait for, the first and the last that was asked for take turns, and not all.
     pub alternates_demands: bool,
+    /// A block may hold calls of envelopes, and the state keeps the records of their payment ids.
+    pub has_envelopes: bool,
 }
 
 impl Rules {
@@ -210,6 +212,7 @@ const PROTOCOL_1: Rules = Rules {
     changes_capacity: false,
     ends_chunks_at_keys: false,
     alternates_demands: false,
+    has_envelopes: false,
 };
 
 /// Released with 0.5.0.
@@ -292,7 +295,7 @@ const PROTOCOL_5: Rules = Rules {
 /// Not released yet, so its rules and its fingerprint may still change.
 const PROTOCOL_6: Rules = Rules {
     version: 6,
-    fingerprint: "ce01cb30d73509096326cfaeef29086c80b60873d0d95065817b5ddd31e29d4a",
+    fingerprint: "b87e841dbf204cb71b261fd528f74e8ccf87a2f6b0f63097821561851419b1f7",
     raises_itself: true,
     has_one_payment_identity: true,
     voids_twin_calls: true,
@@ -305,6 +308,7 @@ const PROTOCOL_6: Rules = Rules {
     changes_capacity: true,
     ends_chunks_at_keys: true,
     alternates_demands: true,
+    has_envelopes: true,
     allowance_quarters: 64,
     fold_allowance_quarters: 64,
     ..PROTOCOL_5

@@ -1,11 +1,15 @@
 //! A member's signed call.
 
-use crate::{Hash, Height, Nonce, NonceTag, PublicKey, SecretKey, Signature, limits::EXPIRY_WINDOW};
+use crate::{
+    Envelope, Hash, Height, Nonce, NonceTag, Part, PublicKey, SecretKey, Signature, call_id,
+    call_list::PLACE_BYTES, limits::EXPIRY_WINDOW,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{
     io::{self, Read},
     ops::RangeInclusive,
+    sync::Arc,
 };
 use utoipa::ToSchema;
 
@@ -40,6 +44,17 @@ pub struct Transaction {
     /// another of the member's keys is the same transaction.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key: Option<PublicKey>,
+    /// Its place, if it is a call of an envelope. The signed fields are then copies of the envelope's, and it is
+    /// encoded only in a [`CallList`](crate::CallList).
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none", serialize_with = "never_alone")]
+    #[schema(ignore, value_type = ())]
+    pub part: Option<Part>,
+}
+
+const NEVER_ALONE: &str = "a call of an envelope is only written with its envelope";
+
+fn never_alone<S: serde::Serializer>(_: &Option<Part>, _: S) -> Result<S::Ok, S::Error> {
+    Err(serde::ser::Error::custom(NEVER_ALONE))
 }
 
 impl Transaction {
@@ -50,7 +65,16 @@ impl Transaction {
 
     /// A transaction whose signature does not hold yet.
     pub fn unsigned(signer: PublicKey, expires: Height, nonce: Nonce, call: String) -> Self {
-        Self { signer, starts: None, expires, nonce, call, signature: Signature::default(), key: None }
+        Self {
+            signer,
+            starts: None,
+            expires,
+            nonce,
+            call,
+            signature: Signature::default(),
+            key: None,
+            part: None,
+        }
     }
 
     /// The same transaction, signed by one of its member's keys.
@@ -62,6 +86,18 @@ impl Transaction {
     /// The same transaction, with a signature that `key` made elsewhere.
     pub fn with_signature(self, key: PublicKey, signature: Signature) -> Self {
         Self { signature, key: (key != self.signer).then_some(key), ..self }
+    }
+
+    /// Its envelope, if it is a call of one.
+    #[inline]
+    pub fn envelope(&self) -> Option<&Arc<Envelope>> {
+        self.part.as_ref().map(|part| &part.envelope)
+    }
+
+    /// The [name](crate::payment_key) of its envelope's payment id, if it has one.
+    #[inline]
+    pub fn payment_key(&self) -> Option<&Hash> {
+        self.envelope()?.payment_key()
     }
 
     /// The heights at which it may run.
@@ -81,7 +117,7 @@ impl Transaction {
         self.key.as_ref().filter(|key| **key != self.signer)
     }
 
-    /// The bytes that the signature and the id cover.
+    /// The bytes that the signature and the id cover. For a call of an envelope, they are the whole envelope's.
     pub fn signed_bytes(&self, chain_id: &Hash) -> Vec<u8> {
         self.signed_parts(chain_id, |parts| parts.concat())
     }
@@ -94,20 +130,39 @@ impl Transaction {
 
     #[inline]
     fn parts_with<T>(&self, starts: Option<Height>, chain_id: &Hash, take: impl FnOnce(&[&[u8]]) -> T) -> T {
+        if let Some(envelope) = self.envelope() {
+            return envelope.parts_with(starts, chain_id, take);
+        }
         let (starts, expires) = (starts.map(Height::to_be_bytes), self.expires.to_be_bytes());
         let (domain, starts) =
             starts.as_ref().map_or((DOMAIN, &[][..]), |starts| (LONG_LIVED_DOMAIN, starts));
         take(&[domain, &chain_id.0, &self.signer.0, starts, &expires, &self.nonce.0, self.call.as_bytes()])
     }
 
+    /// Shows `take` the bytes whose hash is the id.
+    #[inline]
+    pub fn id_parts<T>(&self, chain_id: &Hash, take: impl FnOnce(&[&[u8]]) -> T) -> T {
+        match &self.part {
+            Some(Part { envelope, index }) if envelope.count() > 1 => {
+                take(&[&envelope.id(chain_id).0, &u32::from(*index).to_be_bytes()])
+            }
+            _ => self.signed_parts(chain_id, take),
+        }
+    }
+
     /// The id. It does not cover the signature.
     pub fn id(&self, chain_id: &Hash) -> Hash {
-        self.signed_parts(chain_id, Hash::of_parts)
+        self.id_with(self.starts, chain_id)
     }
 
     /// The id of the *copy* of this transaction that has another start, and is otherwise the same.
     pub fn id_with(&self, starts: Option<Height>, chain_id: &Hash) -> Hash {
-        self.parts_with(starts, chain_id, Hash::of_parts)
+        match &self.part {
+            Some(Part { envelope, index }) => {
+                call_id(&envelope.id_with(starts, chain_id), (*index).into(), envelope.count())
+            }
+            None => self.parts_with(starts, chain_id, Hash::of_parts),
+        }
     }
 
     /// What all copies share: the id of the one with no start.
@@ -125,9 +180,22 @@ impl Transaction {
         self.signing_key().signed(&self.signed_bytes(chain_id), &self.signature)
     }
 
-    /// The bytes that it takes in a block.
+    /// Whether both have one signature by one key over the same bytes.
+    pub fn is_signed_like(&self, other: &Self) -> bool {
+        match self.envelope().zip(other.envelope()) {
+            Some((ours, theirs)) => {
+                (self.signing_key(), &self.signature, ours) == (other.signing_key(), &other.signature, theirs)
+            }
+            None => self == other,
+        }
+    }
+
+    /// The bytes that it takes in a block. A call of an envelope counts only its text and its place.
     #[inline]
     pub fn encoded_size(&self) -> usize {
+        if self.part.is_some() {
+            return self.call.len() + PLACE_BYTES;
+        }
         32 + 8
             + 16
             + 4
@@ -140,6 +208,9 @@ impl Transaction {
 
 impl BorshSerialize for Transaction {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.part.is_some() {
+            return Err(io::Error::other(NEVER_ALONE));
+        }
         let length = u32::try_from(self.call.len()).map_err(io::Error::other)?;
         let flags = self.later_key().map_or(0, |_| HAS_KEY) | self.starts.map_or(0, |_| HAS_START);
         BorshSerialize::serialize(&(self.signer, self.expires, self.nonce, length | flags), writer)?;
@@ -166,7 +237,7 @@ impl BorshDeserialize for Transaction {
             ));
         }
         let starts = (marked & HAS_START != 0).then(|| read(reader)).transpose()?;
-        Ok(Self { signer, starts, expires, nonce, call, signature, key })
+        Ok(Self { signer, starts, expires, nonce, call, signature, key, part: None })
     }
 }
 

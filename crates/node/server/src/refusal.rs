@@ -124,10 +124,12 @@ fn rejected(rejection: Rejection) -> Problem {
         Rejection::TooLarge => Cause::TooLarge,
         Rejection::Expired { .. } => Cause::Expired,
         Rejection::NotStarted { .. } => Cause::NotYet,
-        Rejection::TooEarly { .. } | Rejection::BadLife | Rejection::NoLongLives => Cause::ExpiryTooFar,
+        Rejection::TooEarly { .. } | Rejection::BadLife | Rejection::NoLongLives | Rejection::PaymentLife => {
+            Cause::ExpiryTooFar
+        }
         Rejection::NotMember(_) | Rejection::NotItsKey { .. } => Cause::NotMember,
         Rejection::BadSignature => Cause::BadSignature,
-        Rejection::Malformed(_) => Cause::BadCall,
+        Rejection::Malformed(_) | Rejection::NoEnvelopes | Rejection::PaymentIdReused => Cause::BadCall,
     };
     Problem::new(cause, rejection)
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     Fault, Rejection, State,
-    calls::signatures::{all_signed, all_submitted_signed},
+    calls::signatures::{all_submitted_signed, all_vouched_signed, distinct},
     calls::{CALLS_PER_THREAD, for_each_call},
     error::clipped,
 };
@@ -17,7 +17,7 @@ const GROUP: usize = 32;
 const READING_GAS: u64 = stepwise_vm::gas::EXECUTE_LIMIT / 4 * 3;
 
 /// Says whether every signature in a batch holds.
-type Verifier = fn(&Hash, &[Transaction]) -> bool;
+type Verifier = fn(&Hash, &[&Transaction]) -> bool;
 
 /// A transaction whose signature holds, with its id.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,21 +61,26 @@ impl Deref for Checked {
 }
 
 impl State {
-    /// Checks clients' transactions: size, expiry, membership, signature and the call's form.
+    /// Checks clients' transactions: size, expiry, membership, signature, payment id and the call's form.
     pub fn admit(&self, transactions: Vec<Transaction>) -> Result<Vec<Result<Checked, Rejected>>, Fault> {
         let verdicts = self.check_signed(transactions, all_submitted_signed);
         let calls = Vec::from_iter(verdicts.iter().flatten().map(|checked| checked.call.as_str()));
         let mut flaws = self.flaws_of_form(&calls)?.into_iter();
-        let mut check_form = |checked: Checked| match flaws.next().expect("one for each signed call") {
-            None => Ok(checked),
-            Some(rejection) => Err(Rejected { rejection, transaction: checked.transaction.into() }),
+        let judge = |verdict: Result<Checked, Rejected>| {
+            let Ok(checked) = verdict else { return Ok(verdict) };
+            let flaw = flaws.next().expect("one for each signed call");
+            // Only who holds the member's key learns of its payment ids.
+            Ok(match self.reuses_payment_id(&checked)?.then_some(Rejection::PaymentIdReused).or(flaw) {
+                None => Ok(checked),
+                Some(rejection) => Err(Rejected { rejection, transaction: checked.transaction.into() }),
+            })
         };
-        Ok(verdicts.into_iter().map(|verdict| verdict.and_then(&mut check_form)).collect())
+        verdicts.into_iter().map(judge).collect()
     }
 
     /// What [`State::admit`] would reject a transaction for if its signature held.
     pub fn flaw_before_signing(&self, transaction: &Transaction) -> Result<Option<Rejection>, Fault> {
-        match self.check_envelope(transaction) {
+        match self.check_unsigned(transaction) {
             Ok(()) => Ok(self.flaws_of_form(&[&transaction.call])?.remove(0)),
             Err(rejection) => Ok(Some(rejection)),
         }
@@ -93,37 +98,39 @@ impl State {
     /// Like [`State::admit`], but faster, for transactions that another validator has admitted. It leaves out the call's form:
     /// the code may have changed since, and then a block fails the call.
     pub fn admit_forwarded(&self, transactions: Vec<Transaction>) -> Vec<Result<Checked, Rejected>> {
-        self.check_signed(transactions, all_signed)
+        self.check_signed(transactions, all_vouched_signed)
     }
 
-    /// Envelopes come first, so that a stranger's transaction costs no signature check.
+    /// The signature comes last, so that a stranger's transaction costs no signature check.
     fn check_signed(
         &self,
         transactions: Vec<Transaction>,
         holds: Verifier,
     ) -> Vec<Result<Checked, Rejected>> {
         let mut members = Vec::with_capacity(transactions.len());
-        let envelopes = Vec::from_iter(transactions.into_iter().map(|transaction| {
-            match self.check_envelope(&transaction) {
+        let screened = Vec::from_iter(transactions.into_iter().map(|transaction| {
+            match self.check_unsigned(&transaction) {
                 Ok(()) => members.push(transaction),
                 Err(rejection) => return Err(Rejected { rejection, transaction: transaction.into() }),
             }
             Ok(())
         }));
-        let mut signed = each_signed(self.chain_id(), &members, holds).into_iter().zip(members);
-        let mut next = |()| match signed.next().expect("one for each sound envelope") {
+        let (firsts, places) = distinct(&members);
+        let is_signed = each_signed(self.chain_id(), &firsts, holds);
+        let mut signed = places.into_iter().map(|place| is_signed[place]).zip(members);
+        let mut next = |()| match signed.next().expect("one for each that has passed") {
             (true, transaction) => Ok(Checked::vouched(self.chain_id(), transaction)),
             (false, transaction) => {
                 Err(Rejected { rejection: Rejection::BadSignature, transaction: transaction.into() })
             }
         };
-        envelopes.into_iter().map(|envelope| envelope.and_then(&mut next)).collect()
+        screened.into_iter().map(|screened| screened.and_then(&mut next)).collect()
     }
 }
 
 /// Whether each signature holds. A batch that fails is checked again in groups, and only a group that fails one by
 /// one. Halving instead would cost a batch of nothing but forgeries a pass for each level.
-fn each_signed(chain_id: &Hash, transactions: &[Transaction], holds: Verifier) -> Vec<bool> {
+fn each_signed(chain_id: &Hash, transactions: &[&Transaction], holds: Verifier) -> Vec<bool> {
     if holds(chain_id, transactions) {
         return vec![true; transactions.len()];
     }
@@ -146,7 +153,7 @@ mod tests {
         let mut transactions = Vec::from_iter((0..100).map(sign));
         let forged = [0, 31, 32, 99];
         forged.into_iter().for_each(|index| transactions[index].expires += 1);
-        let signed = each_signed(&chain_id, &transactions, all_submitted_signed);
+        let signed = each_signed(&chain_id, &Vec::from_iter(&transactions), all_submitted_signed);
         assert_eq!(signed, Vec::from_iter((0..100).map(|index| !forged.contains(&index))));
     }
 }

@@ -1,11 +1,16 @@
 //! Which of the offered transactions a block takes. A leader drops the others, and a follower refuses a block that has any.
 
-use super::{BATCH, CALLS_PER_THREAD, Call, Calls, Deferred, Gate, Ran, Tally, held, numbering::Numbering};
+use super::{
+    BATCH, CALLS_PER_THREAD, Call, Calls, Deferred, Gate, Ran, Tally,
+    envelopes::{Enclosed, Envelopes},
+    held,
+    numbering::Numbering,
+};
 use crate::{Fault, Rejection, State, weight};
 use rayon::prelude::*;
 use std::{iter, vec};
 use stepwise_state::{hash_each, prefetch};
-use stepwise_types::{Hash, Receipt, Rules, Transaction};
+use stepwise_types::{Hash, PLACE_BYTES, Receipt, Rules, Transaction, limits::MAX_BLOCK_CALLS};
 use stepwise_vm::Runtime;
 
 /// After a block's first batch, more threads take more calls, so that they wait less for each other.
@@ -30,6 +35,8 @@ pub(crate) enum LeftOut {
     Rejected(Rejection),
     #[error("it has run already")]
     Repeated,
+    #[error("the block has it already, or a later call of its envelope, or other calls under its payment id")]
+    Overtaken,
     #[error("the block's transactions would pass its limit of bytes")]
     NoRoom,
     #[error(transparent)]
@@ -44,6 +51,7 @@ pub(crate) struct Intake {
     pub receipts: Vec<Receipt>,
     /// The honest weight of each.
     pub weights: Vec<u64>,
+    /// Without the calls of envelopes.
     transaction_bytes: usize,
     payments: Payments,
     /// Whether the block has each of those, by its number.
@@ -68,6 +76,8 @@ pub(crate) struct Terms<'t> {
 struct Payments {
     names: Vec<Hash>,
     numbers: Numbering,
+    /// The calls of envelopes are told apart here instead.
+    envelopes: Envelopes,
 }
 
 /// Some transactions, as far as the parent block decides about them.
@@ -81,7 +91,19 @@ struct Candidate<'t> {
     id: Hash,
     /// Its number among the [`Payments`], unless it is left out.
     payment: usize,
+    enclosed: Option<Enclosed>,
     fate: Fate,
+}
+
+impl Candidate<'_> {
+    /// What it adds to the block.
+    #[inline]
+    fn bytes(&self, tally: &Tally) -> usize {
+        match &self.enclosed {
+            Some(enclosed) => PLACE_BYTES + tally.opened.unlisted_bytes(enclosed),
+            None => self.transaction.encoded_size(),
+        }
+    }
 }
 
 /// The gate for one list of transactions.
@@ -181,30 +203,40 @@ impl<'t> Batch<'t> {
             held(parent.holds(), rules, runtime, &Vec::from_iter(calls.iter().map(|call| call.text)))?;
         let mut candidates = Vec::from_iter(batch.iter().zip(is_held).map(|(transaction, is_held)| {
             let fate = if is_held { Err(LeftOut::Deferred(Deferred::Held)) } else { Ok(()) };
-            Candidate { transaction, id: Hash::default(), payment: 0, fate }
+            Candidate { transaction, id: Hash::default(), payment: 0, enclosed: None, fate }
         }));
+        payments.envelopes.meet(batch, parent)?;
+        let has_run = |id: &Hash, transaction: &Transaction| match &transaction.part {
+            Some(part) if transaction.payment_key().is_some() => Ok(payments.envelopes.bars(part)),
+            _ => parent.try_has_run(id, transaction),
+        };
         let shares = candidates.par_chunks_mut(CALLS_PER_THREAD).zip(calls.par_chunks_mut(CALLS_PER_THREAD));
         shares.with_max_len(4).try_for_each(|(candidates, calls)| {
             calls.iter().for_each(|call| prefetch(call.text));
             let ids = hash_each(candidates.len(), |at, out| {
                 let append = |parts: &[&[u8]]| parts.iter().for_each(|part| out.extend_from_slice(part));
-                candidates[at].transaction.signed_parts(parent.chain_id(), append);
+                candidates[at].transaction.id_parts(parent.chain_id(), append);
             });
             let mut instance = runtime.instance()?;
             for ((candidate, call), id) in candidates.iter_mut().zip(calls).zip(ids) {
                 candidate.id = id;
-                match parent.check_envelope(candidate.transaction) {
+                match parent.check_unsigned(candidate.transaction) {
                     Err(rejection) => candidate.fate = Err(LeftOut::Rejected(rejection)),
-                    Ok(()) if parent.try_has_run(&id, candidate.transaction)? => {
-                        candidate.fate = Err(LeftOut::Repeated)
-                    }
+                    Ok(()) if has_run(&id, candidate.transaction)? => candidate.fate = Err(LeftOut::Repeated),
                     Ok(()) if candidate.fate.is_ok() => call.prepare(&mut instance)?,
                     Ok(()) => {}
                 }
             }
             Ok::<_, Fault>(())
         })?;
-        for (Candidate { transaction, id, payment, fate }, call) in candidates.iter_mut().zip(&mut calls) {
+        for (Candidate { transaction, id, payment, enclosed, fate }, call) in
+            candidates.iter_mut().zip(&mut calls)
+        {
+            if let Some(part) = transaction.part.as_ref().filter(|_| fate.is_ok()) {
+                let (stands, is_expected) = payments.envelopes.enclose(transaction, part, parent.chain_id());
+                (*enclosed, call.enclosed, call.is_expected) = (Some(stands), Some(stands), is_expected);
+                continue;
+            }
             let known = payments.names.len();
             if fate.is_ok() {
                 let identity = call.is_long_lived.then(|| parent.second_name(transaction)).flatten();
@@ -248,24 +280,31 @@ impl Gate for Offer<'_, '_> {
 
     #[inline]
     fn admits(&self, tally: &Tally) -> bool {
-        let (Candidate { transaction, payment, fate, .. }, intake) =
-            (&self.candidates.as_slice()[0], &self.intake);
-        fate.is_ok()
-            && !intake.has_run(*payment)
-            && intake.transaction_bytes + transaction.encoded_size() <= tally.rules.max_transactions_bytes
+        let (candidate, intake) = (&self.candidates.as_slice()[0], &self.intake);
+        candidate.fate.is_ok()
+            && match &candidate.enclosed {
+                Some(enclosed) => tally.opened.may_take(enclosed) && tally.opened.calls < MAX_BLOCK_CALLS,
+                None => !intake.has_run(candidate.payment),
+            }
+            && intake.transaction_bytes + tally.opened.bytes + candidate.bytes(tally)
+                <= tally.rules.max_transactions_bytes
     }
 
     #[inline]
     fn ended(&mut self, ran: Option<Ran>, tally: &Tally) -> bool {
-        let Candidate { transaction, id, payment, fate } = self.candidates.next().expect("each call has one");
+        let Candidate { transaction, id, payment, enclosed, fate } =
+            self.candidates.next().expect("each call has one");
         let intake = &mut *self.intake;
         let fate = fate.and_then(|()| match ran {
-            None if intake.has_run(payment) => Err(LeftOut::Repeated),
+            None if enclosed.is_some_and(|it| !tally.opened.may_take(&it)) => Err(LeftOut::Overtaken),
+            None if enclosed.is_none() && intake.has_run(payment) => Err(LeftOut::Repeated),
             None => Err(LeftOut::NoRoom),
             Some(ran) => ran.map_err(LeftOut::Deferred).map(|outcome| {
-                intake.transaction_bytes += transaction.encoded_size();
-                intake.has_run.resize(intake.has_run.len().max(payment + 1), false);
-                intake.has_run[payment] = true;
+                if enclosed.is_none() {
+                    intake.transaction_bytes += transaction.encoded_size();
+                    intake.has_run.resize(intake.has_run.len().max(payment + 1), false);
+                    intake.has_run[payment] = true;
+                }
                 intake.weights.push(tally.latest_weight);
                 intake.receipts.push(Receipt { id, expires: transaction.expires, outcome });
             }),

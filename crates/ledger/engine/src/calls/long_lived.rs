@@ -16,7 +16,7 @@ use stepwise_state::Tree;
 use stepwise_types::{
     Hash, Height, Outcome, Receipt, Transaction,
     api::{Fate, TransactionStatus},
-    limits::{EXPIRY_WINDOW, MAX_LIFE_BLOCKS},
+    limits::{EXPIRY_WINDOW, MAX_LIFE_BLOCKS, MAX_PAYMENT_LIFE_BLOCKS},
 };
 
 /// A block forgets at most so many more outcomes than it adds.
@@ -73,7 +73,9 @@ pub(crate) fn record(
 ) -> Result<Vec<Receipt>, Fault> {
     let (height, mut added, mut by_identity) = (parent.height() + 1, 0, Vec::new());
     for (transaction, receipt) in transactions.iter().zip(receipts) {
-        let Some(starts) = transaction.starts else { continue };
+        let Some(starts) = transaction.starts.filter(|_| transaction.payment_key().is_none()) else {
+            continue;
+        };
         added += 1;
         if let Some(id) = parent.second_name(transaction) {
             let receipt = Receipt { id, ..receipt.clone() };
@@ -95,11 +97,18 @@ pub struct Copies<'s> {
 }
 
 impl Copies<'_> {
-    /// How the payment has ended, if a long-lived copy of it has run and the state still knows.
+    /// How the payment has ended, if a long-lived copy of it or a repeat has run and the state still knows.
     pub fn ran(&self, transaction: &Transaction) -> Result<Option<Ran>, Fault> {
         let (state, expires) = (self.state, transaction.expires);
+        if transaction.payment_key().is_some() {
+            return state.paid(transaction);
+        }
         let filed = state.filed(transaction)?;
-        if filed.is_some() || self.kept_by_id.is_empty() || transaction.names_start(state.chain_id()) {
+        if filed.is_some()
+            || self.kept_by_id.is_empty()
+            || transaction.part.is_some()
+            || transaction.names_start(state.chain_id())
+        {
             return Ok(filed);
         }
         let start = |through: &Height| kept_through(0, expires).checked_sub(*through);
@@ -113,12 +122,18 @@ impl State {
     pub(crate) fn check_life(&self, transaction: &Transaction) -> Result<(), Rejection> {
         let (next, expires) = (self.height() + 1, transaction.expires);
         match transaction.starts {
+            _ if transaction.part.is_some() && !self.rules().has_envelopes => Err(Rejection::NoEnvelopes),
             _ if expires < next => Err(Rejection::Expired { next }),
             None if expires > next + EXPIRY_WINDOW => {
                 Err(Rejection::TooEarly { latest: next + EXPIRY_WINDOW })
             }
             Some(_) if !self.rules().has_long_lives => Err(Rejection::NoLongLives),
             Some(starts) if starts > expires || expires - starts > MAX_LIFE_BLOCKS => Err(Rejection::BadLife),
+            Some(starts)
+                if expires - starts > MAX_PAYMENT_LIFE_BLOCKS && transaction.payment_key().is_some() =>
+            {
+                Err(Rejection::PaymentLife)
+            }
             Some(starts) if starts > next => Err(Rejection::NotStarted { next }),
             _ => Ok(()),
         }
@@ -126,7 +141,9 @@ impl State {
 
     /// The identity of a long-lived transaction, if the next block's rules know it by that as well as by its id.
     pub(crate) fn second_name(&self, transaction: &Transaction) -> Option<Hash> {
-        (transaction.starts.is_some() && self.rules().has_one_payment_identity)
+        (transaction.starts.is_some()
+            && transaction.payment_key().is_none()
+            && self.rules().has_one_payment_identity)
             .then(|| transaction.identity(self.chain_id()))
     }
 
@@ -143,7 +160,9 @@ impl State {
         let identity = transaction.identity(self.chain_id());
         let filed = Filed::ByIdentity.get(&self.tree, kept_for_all_copies(transaction.expires), &identity)?;
         match transaction.starts {
-            Some(starts) if filed.is_none() => self.filed_by_id(transaction, starts),
+            Some(starts) if filed.is_none() && transaction.part.is_none() => {
+                self.filed_by_id(transaction, starts)
+            }
             _ => Ok(filed),
         }
     }
@@ -151,6 +170,7 @@ impl State {
     /// False if only a transaction with the same id can have run in its place. It reads no page.
     pub fn may_have_copy(&self, transaction: &Transaction) -> bool {
         transaction.starts.is_some()
+            || transaction.payment_key().is_some()
             || self.long_lives.may_have_short_copy
             || transaction.expires <= self.height()
     }
@@ -177,6 +197,9 @@ impl State {
 
     /// Whether the transaction with this `id` has run, or a copy that bars it. Only reliable until it expires.
     pub(crate) fn try_has_run(&self, id: &Hash, transaction: &Transaction) -> Result<bool, Fault> {
+        if let Some(part) = transaction.part.as_ref().filter(|_| transaction.payment_key().is_some()) {
+            return Ok(self.record_of(&part.envelope)?.is_some_and(|record| record.bars(part)));
+        }
         Ok(self.has_run_lately(id, transaction)
             || self.may_be_filed(id, transaction)? && self.filed(transaction)?.is_some())
     }
@@ -212,12 +235,16 @@ impl State {
     }
 
     /// How a payment has ended, if this state knows. It is `expired` if the transaction is long-lived and no long-lived
-    /// copy has run. Only the blocks of its last [`EXPIRY_WINDOW`] show whether the copy with no start has.
+    /// copy has run. Only the blocks of its last [`EXPIRY_WINDOW`] show whether the copy with no start has. A payment id's
+    /// record shows every copy.
     pub fn ending_of(&self, transaction: &Transaction) -> Result<Option<TransactionStatus>, Fault> {
         let (id, expires) = (transaction.id(self.chain_id()), transaction.expires);
         Ok(match self.copies()?.ran(transaction)? {
             Some((height, outcome)) => Some(TransactionStatus::ran(id, height, outcome)),
-            None => (transaction.starts)
+            None if expires <= self.height() && self.has_record_for(transaction)? => {
+                Some(TransactionStatus::not_run(id, Fate::Expired))
+            }
+            None => (transaction.starts.or(transaction.payment_key().map(|_| *transaction.life().start())))
                 .filter(|starts| (expires..=kept_through(*starts, expires)).contains(&self.height()))
                 .map(|_| TransactionStatus::not_run(id, Fate::Expired)),
         })

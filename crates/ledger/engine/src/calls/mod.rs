@@ -5,6 +5,7 @@
 
 pub(crate) mod admission;
 pub(crate) mod due;
+mod envelopes;
 pub(crate) mod former_owners;
 pub(crate) mod intake;
 mod journal;
@@ -12,6 +13,7 @@ mod logic;
 pub(crate) mod long_lived;
 pub(crate) mod numbering;
 mod pass;
+pub(crate) mod payment_ids;
 mod prepare;
 pub(crate) mod recent;
 pub(crate) mod signatures;

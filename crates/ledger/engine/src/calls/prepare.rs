@@ -1,5 +1,6 @@
 //! The work on a block's calls before they run: asking what each will touch, and loading that.
 
+use super::envelopes::Enclosed;
 use crate::{Fault, item::SETTINGS, ledger::Ledger};
 use smallvec::SmallVec;
 use stepwise_state::prefetch;
@@ -18,6 +19,8 @@ pub(crate) struct Call<'c> {
     pub text: &'c str,
     /// Whether the state keeps an outcome for it.
     pub is_long_lived: bool,
+    /// Present if a block weighs it as a call of an envelope.
+    pub(super) enclosed: Option<Enclosed>,
     /// False if it will probably be left out without running. Nothing is then loaded for it, and it gets no turn.
     pub is_expected: bool,
     /// What asking for its places took.
@@ -31,13 +34,22 @@ impl<'c> Call<'c> {
     /// A call that names nothing yet.
     pub fn new(signer: Signer, text: &'c str) -> Self {
         let (places, accounts) = Default::default();
-        Self { signer, text, is_long_lived: false, is_expected: true, gas: 0, places, accounts }
+        Self {
+            signer,
+            text,
+            is_long_lived: false,
+            enclosed: None,
+            is_expected: true,
+            gas: 0,
+            places,
+            accounts,
+        }
     }
 
     /// That of a transaction.
     pub fn of(transaction: &'c Transaction) -> Self {
         let call = Self::new(Signer::Member(transaction.signer), &transaction.call);
-        Self { is_long_lived: transaction.starts.is_some(), ..call }
+        Self { is_long_lived: transaction.starts.is_some() && transaction.payment_key().is_none(), ..call }
     }
 
     /// Asks the runtime what it will touch. A call that fails here fails again when it runs, and that is its outcome.

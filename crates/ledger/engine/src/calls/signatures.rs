@@ -28,10 +28,13 @@ use std::{
     },
 };
 use stepwise_state::prefetch;
-use stepwise_types::{Block, Hash, Transaction};
+use stepwise_types::{Block, EnvelopeNumbers, Hash, Transaction};
 
 /// The signatures checked together: each core gets an equal share, within these bounds.
 const BATCH: RangeInclusive<usize> = 256..=8192;
+
+/// Hashing about so many calls of an envelope costs as much as a signature.
+const CALLS_PER_SIGNATURE: usize = 32;
 
 /// Idle cores take fewer, since the block checks again a batch that they have not finished.
 const IDLE_BATCH: usize = 2048;
@@ -83,7 +86,7 @@ impl Fuse {
 pub struct Signatures {
     chain_id: Hash,
     block: Arc<Block>,
-    /// Whether each is known to hold.
+    /// Whether each is known to hold, or is that of an earlier call.
     holds: Box<[AtomicBool]>,
     /// Whether [`Self::all_hold`] has taken over what is left.
     is_closed: AtomicBool,
@@ -92,11 +95,12 @@ pub struct Signatures {
 impl Signatures {
     /// Checks nothing yet.
     pub fn new(chain_id: Hash, block: Arc<Block>) -> Self {
-        let holds = block.body.transactions.iter().map(|_| false.into()).collect();
+        let mut envelopes = EnvelopeNumbers::default();
+        let holds = block.body.transactions.iter().map(|it| (!is_first(&mut envelopes, it)).into()).collect();
         Self { chain_id, block, holds, is_closed: false.into() }
     }
 
-    /// How many there are.
+    /// How many calls they cover.
     pub fn count(&self) -> usize {
         self.holds.len()
     }
@@ -104,13 +108,12 @@ impl Signatures {
     /// Passes those of transactions that this node has `checked` already. An id does not cover the signature, so
     /// they must be equal in every byte.
     pub fn recognize<'a>(&self, checked: impl Iterator<Item = &'a Checked>) {
-        let transactions = &self.block.body.transactions;
         let start = |transaction: &Transaction| u64::from_le_bytes(transaction.signature.0.as_chunks().0[0]);
-        let places: HashMap<_, _, RandomState> = transactions.iter().map(start).zip(0usize..).collect();
+        let places: HashMap<_, _, RandomState> = self.open().map(|it| (start(it.0), it)).collect();
         for checked in checked {
-            if let Some(&place) = places.get(&start(checked))
-                && let (transaction, holds) = (&transactions[place], &self.holds[place])
-                && transaction == &**checked
+            if let Some((transaction, holds)) = places.get(&start(checked))
+                && !holds.load(Relaxed)
+                && transaction.is_signed_like(checked)
             {
                 holds.store(true, Relaxed);
             }
@@ -145,7 +148,31 @@ impl Signatures {
 
 /// Whether every signature holds, in a validator's block or in what it forwards.
 pub fn all_signed(chain_id: &Hash, transactions: &[Transaction]) -> bool {
-    in_batches(transactions, |batch| is_vouched_batch_signed(chain_id, batch))
+    all_vouched_signed(chain_id, &distinct(transactions).0)
+}
+
+/// The same for transactions of which no two share an envelope.
+pub(crate) fn all_vouched_signed(chain_id: &Hash, transactions: &[&Transaction]) -> bool {
+    in_batches(transactions.iter().copied(), |batch| is_vouched_batch_signed(chain_id, batch))
+}
+
+fn is_first<'a>(envelopes: &mut EnvelopeNumbers<'a>, transaction: &'a Transaction) -> bool {
+    envelopes.of(transaction).is_none_or(|(_, is_new)| is_new)
+}
+
+/// One call for each signature, and for each of all the calls, the place of the one that has its signature.
+pub(crate) fn distinct(transactions: &[Transaction]) -> (Vec<&Transaction>, Vec<usize>) {
+    let (mut envelopes, mut firsts, mut of_envelopes) = (EnvelopeNumbers::default(), Vec::new(), Vec::new());
+    let place = |transaction| match envelopes.of(transaction) {
+        Some((number, false)) => of_envelopes[number],
+        new => {
+            of_envelopes.extend(new.map(|_| firsts.len()));
+            firsts.push(transaction);
+            firsts.len() - 1
+        }
+    };
+    let places = transactions.iter().map(place).collect();
+    (firsts, places)
 }
 
 fn is_vouched_batch_signed(chain_id: &Hash, batch: &[&Transaction]) -> bool {
@@ -153,9 +180,9 @@ fn is_vouched_batch_signed(chain_id: &Hash, batch: &[&Transaction]) -> bool {
     is_wide && WIDE.accepts(|| is_signed(chain_id, batch, true)) || is_signed(chain_id, batch, false)
 }
 
-/// The same as [`all_signed`] for what anybody may have sent.
-pub(crate) fn all_submitted_signed(chain_id: &Hash, transactions: &[Transaction]) -> bool {
-    in_batches(transactions, |batch| is_signed(chain_id, batch, false))
+/// The same as [`all_vouched_signed`] for what anybody may have sent.
+pub(crate) fn all_submitted_signed(chain_id: &Hash, transactions: &[&Transaction]) -> bool {
+    in_batches(transactions.iter().copied(), |batch| is_signed(chain_id, batch, false))
 }
 
 /// A batch pays once for each distinct key, so one signer's transactions go together.
@@ -176,10 +203,11 @@ fn in_batches<'a>(
     }
     let threads = rayon::current_num_threads();
     let batches = transactions.len().div_ceil(*BATCH.end()).max(2 * threads).next_multiple_of(threads);
-    transactions
-        .par_chunks(transactions.len().div_ceil(batches).max(*BATCH.start()))
-        .with_max_len(1)
-        .all(holds)
+    // Hashing a large envelope takes as long as checking many signatures.
+    let calls: usize = transactions.iter().map(|it| it.envelope().map_or(0, |it| it.count())).sum();
+    let least =
+        (BATCH.start() * transactions.len()).div_ceil(1 + transactions.len() + calls / CALLS_PER_SIGNATURE);
+    transactions.par_chunks(transactions.len().div_ceil(batches).max(least).max(1)).with_max_len(1).all(holds)
 }
 
 /// With these instructions the wide library is four times as fast as the other. Without them it is slower.
@@ -246,7 +274,7 @@ mod tests {
     /// The verdict, which must be the same whichever library this processor would choose.
     fn all_signed(chain_id: &Hash, transactions: &[Transaction]) -> bool {
         let verdict = super::all_signed(chain_id, transactions);
-        assert_eq!(all_submitted_signed(chain_id, transactions), verdict);
+        assert_eq!(all_submitted_signed(chain_id, &Vec::from_iter(transactions)), verdict);
         for is_wide in [false, true] {
             assert_eq!(is_signed(chain_id, &Vec::from_iter(transactions), is_wide), verdict);
         }

@@ -4,6 +4,7 @@
 
 use super::{
     Call, Ran, Traced,
+    envelopes::Opened,
     journal::Journal,
     logic::{Done, Notes, failed},
 };
@@ -43,6 +44,7 @@ pub(crate) struct Tally {
     pub write_list: Option<WriteList>,
     /// The headers whose owners may have changed, by account, as they were before, and whether only a correction did that.
     pub rewritten: BTreeMap<u32, (Body, bool)>,
+    pub(super) opened: Opened,
     /// Whether the current call is a correction's.
     pub(super) is_correcting: bool,
 }
@@ -69,6 +71,7 @@ impl Tally {
             journal: Journal::new(rules),
             write_list: None,
             rewritten: BTreeMap::new(),
+            opened: Opened::default(),
             is_correcting: false,
         }
     }
@@ -102,7 +105,7 @@ impl Tally {
             let names = notes.writes.keys().map(|(id, sub_key)| WriteList::name(id, sub_key.as_deref()));
             names.filter(|name| !list.has_added(name)).collect()
         });
-        let usage = Usage {
+        let mut usage = Usage {
             calls: 1,
             call_bytes: call.text.len() as u64,
             outcomes: call.is_long_lived.into(),
@@ -110,6 +113,7 @@ impl Tally {
             registers: trail.usage.registers + judged,
             ..trail.usage
         };
+        call.enclosed.inspect(|enclosed| self.opened.charge(enclosed, outcome, &mut usage));
         let (weight, honest_weight) = (usage.first_weight(self.rules), usage.at(&weight::PRICES));
         if honest_weight > self.honest_room - self.honest_weight {
             return Ok(Err(Objection::TooHeavy(honest_weight)));
@@ -122,6 +126,7 @@ impl Tally {
         self.honest_weight += honest_weight;
         self.latest_weight = honest_weight;
         self.usage += usage;
+        call.enclosed.inspect(|enclosed| self.opened.take(enclosed));
         self.journal.push(call.signer, call.text, outcome, postings);
         if *outcome == Outcome::Succeeded {
             books.keep(effects);

@@ -18,5 +18,6 @@ pub const PRICES: Usage = Usage {
     converted: 200,
     registers: 200,
     outcomes: 2_500_000,
+    payment_ids: 5_000_000,
     listed: 2_500_000,
 };

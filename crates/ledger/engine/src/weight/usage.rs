@@ -63,6 +63,8 @@ counters! {
     registers,
     /// The outcomes that the state keeps for long-lived transactions.
     outcomes,
+    /// The records of payment ids that were written. Each has a place in a queue too, and is deleted later.
+    payment_ids,
     /// The records that were listed for a correction.
     listed,
 }
@@ -90,7 +92,7 @@ pub fn least_of(transaction: &Transaction) -> u64 {
     const TRANSFER_BYTES: usize = 128;
     let beyond = Usage {
         call_bytes: transaction.call.len().saturating_sub(TRANSFER_BYTES) as u64,
-        outcomes: transaction.starts.is_some().into(),
+        outcomes: (transaction.starts.is_some() && transaction.payment_key().is_none()).into(),
         ..Usage::default()
     };
     STANDARD_TRANSFER + beyond.at(&PRICES)

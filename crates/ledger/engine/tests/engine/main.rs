@@ -8,6 +8,7 @@ mod changeover;
 mod chunks;
 mod containment;
 mod due;
+mod envelopes;
 mod fold;
 mod golden;
 mod golden_4;

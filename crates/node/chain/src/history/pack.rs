@@ -6,9 +6,9 @@
 use crate::Part;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use std::collections::HashMap;
+use std::{collections::HashMap, io};
 use stepwise_types::{
-    Body, Hash, Header, Receipt, Receipts, Transaction, encode, encode_large, encoded_body_hash,
+    Body, Enveloped, Hash, Header, Receipt, Receipts, Transaction, encode, encode_large, encoded_body_hash,
     receipts_hash,
 };
 use zstd::zstd_safe;
@@ -43,6 +43,18 @@ struct Packed {
     governance: Compressed,
     /// The encoded receipts, with zeros for each id and expiry.
     receipts: Compressed,
+    /// What the body has before its plain transactions. A block without envelopes ends before this.
+    #[borsh(serialize_with = "write_last", deserialize_with = "read_last")]
+    enveloped: Option<Compressed>,
+}
+
+fn write_last(column: &Option<Compressed>, writer: &mut impl io::Write) -> io::Result<()> {
+    column.iter().try_for_each(|column| writer.write_all(&column.0))
+}
+
+fn read_last(reader: &mut impl io::Read) -> io::Result<Option<Compressed>> {
+    let mut rest = Vec::new();
+    Ok((reader.read_to_end(&mut rest)? > 0).then_some(Compressed(rest)))
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -82,17 +94,23 @@ pub fn pack(chain_id: Hash, body: &Body, receipts: &Receipts) -> Option<Vec<u8>>
         blank.list.iter_mut().for_each(|receipt| (receipt.id, receipt.expires) = (Hash([0; 32]), 0));
         Compressed::of(&encode_large(&blank))
     };
-    let (([signers, random], [places, lengths, texts]), receipts) =
-        rayon::join(|| columns(&body.transactions), blank);
+    let enveloped = || {
+        let mut bytes = Vec::new();
+        Enveloped::of(&body.transactions).write(&mut bytes).expect("a block's envelopes are short");
+        (!bytes.is_empty()).then(|| Compressed::of(&bytes))
+    };
+    let plain = || columns(&Vec::from_iter(body.transactions.iter().filter(|it| it.part.is_none())));
+    let (([signers, random], [places, lengths, texts]), (receipts, enveloped)) =
+        rayon::join(plain, || rayon::join(blank, enveloped));
     let governance = Compressed::of(&encode(&body.governance));
     Some(encode_large(&(
         MARK,
-        Packed { chain_id, signers, random, places, lengths, texts, governance, receipts },
+        Packed { chain_id, signers, random, places, lengths, texts, governance, receipts, enveloped },
     )))
 }
 
 /// The signers and the random bytes, and then the places, lengths and texts.
-fn columns(transactions: &[Transaction]) -> ([Vec<u8>; 2], [Compressed; 3]) {
+fn columns(transactions: &[&Transaction]) -> ([Vec<u8>; 2], [Compressed; 3]) {
     let [mut signers, mut places, mut lengths, mut texts, mut bytes] = <[Vec<u8>; 5]>::default();
     let (mut known, mut random) = (
         HashMap::with_hasher(foldhash::fast::RandomState::default()),
@@ -130,6 +148,7 @@ impl Packed {
         let (mut body, mut texts) = (open(&self.governance)?, &texts[..]);
         let (signers, random) =
             (self.signers.as_chunks::<SIGNER_BYTES>().0, self.random.as_chunks::<RANDOM_BYTES>().0);
+        body.extend(self.enveloped.as_ref().map_or(Some(Vec::new()), open)?);
         body.reserve(4 + texts.len() + (SIGNER_BYTES + RANDOM_BYTES) * random.len());
         body.extend(u32::try_from(random.len()).ok()?.to_le_bytes());
         for ((random, place), length) in random.iter().zip(places.as_chunks().0).zip(lengths.as_chunks().0) {

@@ -1,0 +1,257 @@
+//! The records of payment ids, so that a payment which is sent again with another nonce does not run again.
+//!
+//! An envelope with a record's payment id and digest is a *repeat*, and only its calls that the record lacks may run.
+//! One with another digest has *reused* the id, and no block may hold it.
+
+use crate::{
+    Fault, State,
+    records::{self, Changes},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::fast::RandomState;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+use stepwise_types::{
+    Envelope, Hash, Height, Nonce, Outcome, Part, PublicKey, Receipt, Transaction, call_id,
+    limits::{PAYMENT_ID_BLOCKS, PAYMENT_ID_MS},
+    payment_key,
+};
+
+/// The error with which each call of an envelope ends if other calls have taken its payment id.
+pub const PAYMENT_ID_REUSED: &str = "payment-id-reused";
+
+/// A block forgets as many records as it writes, and one more for so many milliseconds of its block time.
+const MS_PER_FORGOTTEN: u64 = 10;
+
+/// About the most memory that a state takes for the records that it has read.
+const KEPT_BYTES: usize = 16 << 20;
+
+/// What a record takes with its keys and its place in the queue, apart from its calls.
+pub(crate) const RECORD_BYTES: usize = 200;
+
+/// What the calls under one payment id have come to.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PaymentRecord {
+    /// The [digest](Envelope::digest) of its calls.
+    pub digest: Hash,
+    /// The nonce of the first envelope that ran any.
+    pub nonce: Nonce,
+    count: u16,
+    /// In order, and never empty.
+    runs: Vec<Run>,
+}
+
+/// The calls of one envelope that one block has run.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Run {
+    /// Zero if it was on a chain that this one has taken over from.
+    height: Height,
+    envelope: Hash,
+    /// A bit for each call.
+    calls: Vec<u8>,
+    /// By rising index.
+    failures: Vec<(u16, String)>,
+}
+
+impl Run {
+    fn has(&self, index: usize) -> bool {
+        self.calls.get(index / 8).is_some_and(|bits| bits >> (index % 8) & 1 == 1)
+    }
+
+    fn outcome(&self, index: usize) -> Outcome {
+        let failure = self.failures.binary_search_by_key(&index, |(index, _)| (*index).into());
+        failure.map_or(Outcome::Succeeded, |at| Outcome::Failed(self.failures[at].1.clone()))
+    }
+}
+
+impl PaymentRecord {
+    /// How many calls the payment has.
+    pub fn count(&self) -> usize {
+        self.count.into()
+    }
+
+    /// The id of the first envelope that ran any.
+    pub fn envelope(&self) -> Hash {
+        self.runs[0].envelope
+    }
+
+    /// The block in which the first call ran.
+    pub fn first_height(&self) -> Height {
+        self.runs[0].height
+    }
+
+    /// The block in which the latest did.
+    pub fn last_height(&self) -> Height {
+        self.runs[self.runs.len() - 1].height
+    }
+
+    /// The id under which a call has run, its block and its outcome.
+    pub fn ran(&self, index: usize) -> Option<(Hash, Height, Outcome)> {
+        let run = self.runs.iter().find(|run| run.has(index))?;
+        Some((call_id(&run.envelope, index, self.count()), run.height, run.outcome(index)))
+    }
+
+    /// Whether it keeps this call out of every block.
+    #[inline]
+    pub(crate) fn bars(&self, Part { envelope, index }: &Part) -> bool {
+        self.digest != *envelope.digest() || self.runs.iter().any(|run| run.has((*index).into()))
+    }
+
+    /// About its stored size.
+    pub(crate) fn bytes(&self) -> usize {
+        let of_failures = |run: &Run| run.failures.iter().map(|(_, error)| 6 + error.len()).sum::<usize>();
+        RECORD_BYTES + self.runs.iter().map(|run| 48 + run.calls.len() + of_failures(run)).sum::<usize>()
+    }
+
+    fn add(&mut self, (height, envelope): (Height, Hash), index: u16, outcome: &Outcome) {
+        let mut of_block = self.runs.iter().enumerate().rev().take_while(|(_, run)| run.height == height);
+        let at = of_block.find(|(_, run)| run.envelope == envelope).map_or(self.runs.len(), |(at, _)| at);
+        if at == self.runs.len() {
+            let calls = vec![0; self.count().div_ceil(8)];
+            self.runs.push(Run { height, envelope, calls, failures: Vec::new() });
+        }
+        let run = &mut self.runs[at];
+        run.calls[usize::from(index / 8)] |= 1 << (index % 8);
+        if let Outcome::Failed(error) = outcome {
+            run.failures.push((index, error.clone()));
+        }
+    }
+}
+
+/// What a state holds in memory about payment ids.
+#[derive(Clone, Default)]
+pub(crate) struct PaymentIds {
+    /// The keys of the records that its own block wrote, in order.
+    written: Arc<[Hash]>,
+    /// Each call of an envelope asks for the same record.
+    read: Arc<Mutex<Read>>,
+}
+
+#[derive(Default)]
+struct Read {
+    records: HashMap<Hash, Option<Arc<PaymentRecord>>, RandomState>,
+    bytes: usize,
+}
+
+impl PaymentIds {
+    pub fn after(written: Vec<Hash>) -> Self {
+        Self { written: written.into(), read: Arc::default() }
+    }
+}
+
+/// Adds the calls of the block after `parent` to their records, and forgets some whose time is up. It gives the keys
+/// of those that it has written.
+pub(crate) fn record(
+    changes: &mut Changes,
+    parent: &State,
+    time_ms: u64,
+    transactions: &[Transaction],
+    receipts: &[Receipt],
+) -> Result<Vec<Hash>, Fault> {
+    let (height, mut calls) = (parent.height() + 1, BTreeMap::<Hash, Vec<(&Part, &Outcome)>>::new());
+    for (transaction, receipt) in transactions.iter().zip(receipts) {
+        if let Some((part, key)) = transaction.part.as_ref().zip(transaction.payment_key()) {
+            calls.entry(*key).or_default().push((part, &receipt.outcome));
+        }
+    }
+    let updated = calls.par_iter().map(|(key, calls)| {
+        let (envelope, old) = (&calls[0].0.envelope, parent.record_of(&calls[0].0.envelope)?);
+        let new = || PaymentRecord {
+            digest: *envelope.digest(),
+            nonce: envelope.nonce(),
+            count: envelope.count() as u16,
+            runs: Vec::new(),
+        };
+        let mut record = old.as_deref().cloned().unwrap_or_else(new);
+        for (Part { envelope, index }, outcome) in calls {
+            record.add((height, envelope.id(parent.chain_id())), *index, outcome);
+        }
+        Ok((key, old.map(|old| old.last_height()), record))
+    });
+    let updated: Vec<_> = updated.collect::<Result<_, Fault>>()?;
+
+    let most = updated.len() + (parent.params().block_time_ms / MS_PER_FORGOTTEN) as usize;
+    for queued in records::queued_payments(&parent.tree).take(most) {
+        let (ran, key, stamp_ms) = queued?;
+        if height < ran + PAYMENT_ID_BLOCKS {
+            break;
+        } else if stamp_ms > time_ms {
+            // The chain's clock has gone back. That stamp would keep all later records for as long as it was wrong.
+            changes.queue_payment(ran, &key, Some(time_ms));
+        } else if time_ms - stamp_ms < PAYMENT_ID_MS {
+            break;
+        } else {
+            changes.queue_payment(ran, &key, None);
+            changes.payment(&key, None);
+        }
+    }
+    for (key, queued, record) in updated {
+        queued.inspect(|queued| changes.queue_payment(*queued, key, None));
+        changes.queue_payment(height, key, Some(time_ms));
+        changes.payment(key, Some(&record));
+    }
+    Ok(calls.into_keys().collect())
+}
+
+impl State {
+    /// The record of a member's payment id, if any call has run under it lately.
+    pub fn payment(&self, member: &PublicKey, payment_id: &str) -> Result<Option<Arc<PaymentRecord>>, Fault> {
+        Ok(records::payment(&self.tree, &payment_key(member, payment_id))?.map(Arc::new))
+    }
+
+    /// The [keys](payment_key) of the records that this state's block has written, in order.
+    pub fn payment_keys(&self) -> &[Hash] {
+        &self.payment_ids.written
+    }
+
+    /// The record of an envelope's payment id.
+    pub(crate) fn record_of(&self, envelope: &Envelope) -> Result<Option<Arc<PaymentRecord>>, Fault> {
+        let Some(key) = envelope.payment_key() else { return Ok(None) };
+        if let Some(record) = self.payment_ids.read.lock().records.get(key) {
+            return Ok(record.clone());
+        }
+        let record = records::payment(&self.tree, key)?.map(Arc::new);
+        let mut read = self.payment_ids.read.lock();
+        if read.bytes > KEPT_BYTES {
+            *read = Read::default();
+        }
+        read.bytes += record.as_ref().map_or(size_of::<Hash>() * 2, |record| record.bytes());
+        read.records.insert(*key, record.clone());
+        Ok(record)
+    }
+
+    /// The record that speaks for an envelope. None does before its life, or if it began after that.
+    fn record_in_life(&self, transaction: &Transaction) -> Result<Option<Arc<PaymentRecord>>, Fault> {
+        let has_started = *transaction.life().start() <= self.height() + 1;
+        let Some(envelope) = transaction.envelope().filter(|_| has_started) else { return Ok(None) };
+        Ok(self.record_of(envelope)?.filter(|record| record.first_height() <= transaction.expires))
+    }
+
+    /// Whether other calls have run under the payment id of this one's envelope.
+    pub(crate) fn reuses_payment_id(&self, transaction: &Transaction) -> Result<bool, Fault> {
+        let Some(envelope) = transaction.envelope() else { return Ok(false) };
+        Ok(self.record_of(envelope)?.is_some_and(|record| record.digest != *envelope.digest()))
+    }
+
+    /// How a call with a payment id has ended, if that was before its expiry. So an ending never changes, though a
+    /// later repeat may run a call that has expired here.
+    pub(crate) fn paid(&self, transaction: &Transaction) -> Result<Option<(Height, Outcome)>, Fault> {
+        let Some((record, part)) = self.record_in_life(transaction)?.zip(transaction.part.as_ref()) else {
+            return Ok(None);
+        };
+        if record.digest != *part.envelope.digest() {
+            return Ok(Some((record.first_height(), Outcome::Failed(PAYMENT_ID_REUSED.into()))));
+        }
+        let ran = record.ran(part.index.into()).map(|(_, height, outcome)| (height, outcome));
+        Ok(ran.filter(|(height, _)| *height <= transaction.expires))
+    }
+
+    /// Whether the state has a record that would show it if this call had run.
+    pub(crate) fn has_record_for(&self, transaction: &Transaction) -> Result<bool, Fault> {
+        Ok(self.record_in_life(transaction)?.is_some())
+    }
+}
