@@ -4,10 +4,12 @@ import os
 import shutil
 import subprocess
 import tempfile
+from contextlib import contextmanager
 from itertools import count
 from pathlib import Path
 
 import psycopg
+from harness import eventually
 
 # The server refuses to run as root.
 USER = "nobody" if os.geteuid() == 0 else None
@@ -40,6 +42,21 @@ class Postgres:
     def crash(self):
         """Stops it with no checkpoint, so that it must recover from its log."""
         self.run("pg_ctl", "stop", "--mode=immediate")
+
+    @contextmanager
+    def pooler(self):
+        """PgBouncer, which lends its one session for a transaction at a time. Gives what to add to a connection string."""
+        (self.folder / "users").write_text('"mirror" ""')
+        (self.folder / "pool.ini").write_text(
+            f"[databases]\n* = host={self.folder}\n[pgbouncer]\nunix_socket_dir = {self.folder}\nlisten_port = 6432\n"
+            "auth_type = trust\nauth_file = users\npool_mode = transaction\ndefault_pool_size = 1\n"
+        )
+        with subprocess.Popen(["pgbouncer", "--quiet", "pool.ini"], cwd=self.folder, user=USER) as process:
+            try:
+                eventually("the pooler", (self.folder / ".s.PGSQL.6432").exists)
+                yield " port=6432"
+            finally:
+                process.kill()
 
     def new_database(self):
         """Gives the connection string of an empty database."""

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 from contextlib import contextmanager
@@ -10,7 +11,7 @@ import pytest
 from access import PrivateNet
 from harness import HANG_SECONDS, PROGRAM, ROOT, attempt, eventually, fetch, follower, own_ports, running
 from postgres import Postgres
-from stepwise_client import Key
+from stepwise_client import Client, Key, Tls
 
 
 @pytest.fixture(scope="module")
@@ -60,6 +61,17 @@ def test_a_search_does_not_point_at_anothers_payment_with_the_same_reference(net
         eventually("the index", lambda: fetch(f"http://{api}{path}"))
         pages = [net.ask(who, path, url=url).json() for who in ["bank", "operator"]]
     assert [(len(it["calls"]), bool(it["next"])) for it in pages] == [(1, False), (1, True)]
+
+
+def test_a_running_client_shows_the_certificate_that_its_files_hold_now(net, tmp_path):
+    files = [shutil.copy(net.folder / f"bank.{kind}", tmp_path) for kind in ("crt", "key")]
+    client = Client(net.urls, net.chain, tls=Tls(*files, net.folder / "ca.crt"), timeout=HANG_SECONDS)
+    shown = []
+    for kind in ("crt", "key"):
+        shown.append(client.feed(net.run("status")["height"], limit=1).owner)
+        shutil.copy(net.folder / f"rival.{kind}", tmp_path / f"bank.{kind}")
+    shown.append(client.feed(net.run("status")["height"], limit=1).owner)
+    assert shown == [net.bank, net.bank, net.rival]
 
 
 @contextmanager

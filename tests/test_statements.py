@@ -360,6 +360,15 @@ def test_a_mirror_outlasts_a_standby_a_twins_lock_and_a_publication(net):
             assert copy.wait(HANG_SECONDS) == 0
 
 
+def test_a_mirror_restarts_behind_a_pooler_and_leaves_nothing_in_its_session(net):
+    left = "SELECT current_setting('lock_timeout'), (SELECT count(*) FROM pg_prepared_statements)"
+    with net.postgres.pooler() as port:
+        database = new_mirror(net, "--balances=genesis-whole.jsonl") + port
+        for _ in range(2):
+            assert mirrored(net, database) == saved(net, "end")
+            assert rows(database, left) == [("0", 0)]
+
+
 def test_a_long_lived_call_is_not_signed_again_without_its_start(net):
     call, key = json.dumps({"open": {"account": "payer"}}), net.folder / "genesis/keys/0.key"
     signing = ["tx", "sign", call, "--key", key, "--chain-id", net.chain, "--expires=900"]
@@ -380,6 +389,14 @@ def test_a_mirror_refuses_balances_that_have_lost_a_whole_line(net):
     lines = (net.folder / "genesis-whole.jsonl").read_text().splitlines(keepends=True)
     for rest in (lines[:-1], lines[1:]):
         assert "lost or gained lines" in refusal_of(net, rest)
+
+
+def test_a_mirror_passes_blank_lines_and_names_the_file_that_it_cannot_read(net):
+    lines = (net.folder / "genesis-whole.jsonl").read_text().splitlines(keepends=True)
+    assert "starts after block 0" in refusal_of(net, [*lines, "\r\n"])
+    assert "line 1 of unfit.jsonl" in refusal_of(net, [json.dumps(json.loads(lines[0]) | {"height": 1e999})])
+    init = ["init", "--chain-id", net.chain, "--accounts=genesis-whole.jsonl"]
+    assert "genesis-whole.jsonl must hold" in mirror(net, net.postgres.new_database(), *init).stderr
 
 
 def test_a_mirror_tells_a_member_without_accounts_to_open_one(net):

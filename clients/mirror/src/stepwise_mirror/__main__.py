@@ -24,6 +24,7 @@ PASSING = (
     Unavailable,
     psycopg.OperationalError,
     psycopg.errors.IdleInTransactionSessionTimeout,
+    psycopg.errors.TransactionTimeout,
     psycopg.errors.ReadOnlySqlTransaction,  # A standby that has yet to be promoted.
 )
 # Without these, a host that goes dark holds the mirror for as long as TCP tries, which is a quarter of an hour or more.
@@ -94,7 +95,6 @@ def run(options: argparse.Namespace) -> None:
     while True:
         try:
             with connect(options) as connection:
-                connection.execute(database.TIME_LIMITS)
                 connection.execute(database.END_PAUSED_COPIES)
                 now = database.progress(connection)
                 client = nodes(options, now.chain_id)
@@ -192,7 +192,9 @@ def rewind(options: argparse.Namespace) -> None:
 def opening(options: argparse.Namespace) -> Iterator[Balances | database.Genesis]:
     with open(options.balances or options.accounts, "rb") as file:
         if options.accounts:
-            client, height, accounts = nodes(options, options.chain_id), None, json.load(file)
+            client, height, accounts = nodes(options, options.chain_id), None, None
+            with suppress(ValueError):
+                accounts = json.load(file)
             if not isinstance(accounts, list) or not all(isinstance(it, str) for it in accounts):
                 raise ValueError(f"{file.name} must hold a JSON array of strings")
             for account in accounts:
@@ -208,22 +210,25 @@ def opening(options: argparse.Namespace) -> Iterator[Balances | database.Genesis
 
 
 def saved_balances(options: argparse.Namespace, file: BinaryIO) -> Iterator[Balances | database.Genesis]:
-    number, end = 0, {}
+    count, end = 0, {}
     for number, line in enumerate(file, 1):
+        if line.isspace():
+            continue
+        count += 1
         try:
             balances = Balances.parse(row := json.loads(line))
             end = dict(row.get("end", {}))
-        except (ValueError, LookupError, TypeError):
+        except (ValueError, LookupError, TypeError, OverflowError):
             raise ValueError(
                 f"line {number} of {file.name} is not from `stepwise snapshot balances`"
             ) from None
         require_owner(options.owner, row.get("owner"), file.name)
         yield balances
-    if number == 0:
+    if count == 0:
         raise database.Unfit(
             f"{file.name} is empty; a mirror starts from at least one account, so open one first"
         )
-    if end.get("accounts") != number:
+    if end.get("accounts") != count:
         raise database.Unfit(
             f"{file.name} has lost or gained lines, or is from 0.7.0; make it again with `stepwise snapshot balances`"
         )
@@ -269,9 +274,9 @@ def connect(options: argparse.Namespace) -> psycopg.Connection:
         for name, it in CONNECTION_LIMITS.items()
         if name not in given and f"PG{name.upper()}" not in os.environ
     }
-    return psycopg.connect(
-        make_conninfo(options.database or "", **limits), autocommit=True, client_encoding="UTF8"
-    )
+    # Behind a pooler, a prepared statement would stay in a session that others get.
+    address = make_conninfo(options.database or "", **limits)
+    return psycopg.connect(address, autocommit=True, client_encoding="UTF8", prepare_threshold=None)
 
 
 def nodes(options: argparse.Namespace, chain_id: str) -> Client:

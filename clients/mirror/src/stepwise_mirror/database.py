@@ -1,7 +1,8 @@
 """The mirror's tables. Each function is one database transaction, and none knows the ledger's rules."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from importlib import resources
 from typing import NamedTuple
 
@@ -33,8 +34,9 @@ TAKE_BACK = """
 BY_INDEX = "SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; SET LOCAL jit = off"
 # The server must end the session of a copy that is paused or cut off, since its lock holds up every other copy.
 TIME_LIMITS = """
-    SET idle_in_transaction_session_timeout = '30s'; SET lock_timeout = '10s'; SET tcp_user_timeout = '30s';
-    SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4
+    SET LOCAL idle_in_transaction_session_timeout = '30s'; SET LOCAL lock_timeout = '10s';
+    SET LOCAL tcp_user_timeout = '30s'; SET LOCAL tcp_keepalives_idle = 10;
+    SET LOCAL tcp_keepalives_interval = 5; SET LOCAL tcp_keepalives_count = 4
 """
 # No time limit ends a session that waits for the rest of a COPY.
 END_PAUSED_COPIES = """
@@ -73,6 +75,14 @@ def storable(text: str) -> str:
     return text.replace("␀", "␀␀").replace("\0", "␀0")
 
 
+@contextmanager
+def _limited(database: Connection) -> Iterator[None]:
+    """A transaction with its own time limits. A pooler gives the session to others afterwards, so nothing stays in it."""
+    with database.transaction():
+        database.execute(TIME_LIMITS)
+        yield
+
+
 def create(
     database: Connection, chain_id: str, owner: str | None, opening: Iterable[Balances | Genesis]
 ) -> int:
@@ -103,21 +113,23 @@ def create(
 
 def progress(database: Connection) -> Progress:
     """Reads the cursor, and locks it for the rest of any transaction."""
-    [row] = database.execute("SELECT * FROM stepwise.progress FOR UPDATE")
+    with _limited(database):
+        [row] = database.execute("SELECT * FROM stepwise.progress FOR UPDATE")
     return Progress(*row)
 
 
 def is_new(database: Connection) -> bool:
     """Says whether it has stored nothing from the feed."""
     query = "SELECT complete_height = opening_height AND NOT EXISTS (SELECT FROM stepwise.calls) FROM stepwise.progress"
-    return database.execute(query).fetchone() == (True,)
+    with _limited(database):
+        return database.execute(query).fetchone() == (True,)
 
 
 def apply(database: Connection, start: str, page: FeedPage) -> None:
     """Adds the page that began at `start`. It does nothing if another process has moved the cursor from there."""
-    with database.transaction():
+    with _limited(database):
         if database.execute(ADVANCE, (page.complete_height, page.next, start)).rowcount:
-            database.execute(BY_INDEX, prepare=False)
+            database.execute(BY_INDEX)
             _add_calls(database, page.calls)
             _add_postings(database, page.calls)
 

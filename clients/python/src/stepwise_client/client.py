@@ -12,7 +12,7 @@ import urllib3
 from .answers import Account, FeedCall, FeedPage, Hold, Json, Read, Status, T
 from .calls import digits
 from .checkpoints import NOTHING_SEEN
-from .credentials import Tls
+from .credentials import Tls, TlsPool
 from .members import Members
 from .nodes import PROBLEM, STATUS, Behind, Nodes, Pruned, Reading, Refused, Request, Unavailable
 from .outcomes import Expired, Failed, Outcome, Rejected, Succeeded, Unknown
@@ -61,7 +61,7 @@ class Client:
             patience,
             min_height,
             seen,
-            http or urllib3.PoolManager(maxsize=32, ssl_context=tls and tls.context()),
+            http or (TlsPool(tls, maxsize=32) if tls else urllib3.PoolManager(maxsize=32)),
             witnesses,
             trust_either,
         )
