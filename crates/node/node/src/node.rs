@@ -186,6 +186,11 @@ impl Node {
         Ok(self.0.pool.status(id, self.serving()?.height()))
     }
 
+    /// What a pending transaction waits for, and its likely block.
+    pub async fn outlook(&self, id: Hash) -> Option<(stepwise_types::api::WaitReason, Option<Height>)> {
+        self.0.pool.ask(move |owner| owner.outlook(&id)).await.flatten()
+    }
+
     /// How many of its clients' calls wait for something other than their turn.
     pub fn calls_held_back(&self) -> usize {
         self.0.pool.gauges().held_back

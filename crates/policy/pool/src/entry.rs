@@ -61,6 +61,8 @@ pub struct Entry {
     pub member: Seat,
     /// The weight that its bytes show. Its member's price turns that into a charge.
     pub face: u64,
+    /// The faces of all that clients have sent here for its member, up to this one.
+    pub place: u64,
     pub bytes: u64,
     pub arrival: Arrival,
     pub expires: Height,
@@ -83,6 +85,7 @@ impl Entry {
             number,
             member,
             face: weight::least_of(&checked),
+            place: 0,
             bytes: memory(&checked),
             arrival,
             expires: checked.expires,

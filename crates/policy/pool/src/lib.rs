@@ -9,6 +9,7 @@
 //! | Send the leader the front of the queue | `outbox`, `copies` | [`outgoing`](Queue::outgoing), [`insert_copy`](Queue::insert_copy) |
 //! | A call stays while any key that signed it does | `signatures` | [`revoke`](Queue::revoke) |
 //! | A call that cannot run sleeps | `sleep` | [`hold_back`](Queue::hold_back), [`wake`](Queue::wake) |
+//! | Say why a call waits | `outlook` | [`outlook`](Queue::outlook) |
 
 #![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
@@ -18,6 +19,7 @@ mod members;
 mod memory;
 mod order;
 mod outbox;
+mod outlook;
 mod queue;
 mod reserve;
 mod shares;

@@ -47,6 +47,11 @@ pub struct Member {
     pub queued: Vec<u64>,
     /// The longest that one had waited after the last block.
     pub waited: u64,
+    /// The faces of all that have ever come, and of those that had left again by the last block.
+    pub came: u64,
+    pub left: u64,
+    /// The weight that the last block took.
+    pub carried: u64,
 }
 
 impl Member {

@@ -122,9 +122,12 @@ impl Queue {
         barred: impl Fn(&Checked) -> bool,
     ) -> Vec<Arc<Checked>> {
         let (mut ran, mut carried) = (Vec::new(), 0);
+        self.members.all.iter_mut().for_each(|member| member.carried = 0);
         for Receipt { id, .. } in receipts {
             if let Some(entry) = self.take(id) {
-                carried += self.members[entry.member].charge(entry.face);
+                let member = &mut self.members[entry.member];
+                let charge = member.charge(entry.face);
+                (carried, member.carried) = (carried + charge, member.carried + charge);
                 ran.push(entry.checked);
             } else {
                 self.copies.take(id);
@@ -151,7 +154,7 @@ impl Queue {
         self.copies.remove(height, is_gone);
         for member in &mut self.members.all {
             member.queued.clear();
-            member.waited = 0;
+            (member.waited, member.left) = (0, member.came);
         }
         let mut gone = Vec::new();
         for entry in self.entries.values() {
@@ -161,6 +164,7 @@ impl Queue {
             } else {
                 member.queued.extend((!entry.is_accepted).then_some(entry.number));
                 member.waited = member.waited.max(entry.waited(height));
+                member.left -= entry.face;
             }
         }
         gone.iter().for_each(|checked| drop(self.take(&checked.id())));

@@ -126,6 +126,7 @@ impl Queue {
             entry.claimants = copy.claimants;
         }
         let answer = entry.answer();
+        entry.place = add(&mut self.members[entry.member].came, entry.face) + entry.face;
         self.put(entry);
         Some(answer)
     }

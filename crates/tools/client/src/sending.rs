@@ -77,11 +77,15 @@ impl Nodes {
     }
 
     async fn witnessed_status(&self, id: Hash, wait: Duration) -> Result<TransactionStatus, Error> {
-        let attempt = async |client: Client| Ok(comparable(id, client.transaction(&id, wait).await?));
+        let attempt = async |client: Client| {
+            let status @ TransactionStatus { reason, expected_height, .. } = client.transaction(&id, wait).await?;
+            let same = comparable(id, status);
+            Ok(if same.status == Fate::Pending { TransactionStatus { reason, expected_height, ..same } } else { same })
+        };
         let judge = |answers: &[TransactionStatus]| {
             let finals = Vec::from_iter(answers.iter().filter(|it| it.status.is_final()));
-            let is_held = answers.iter().any(|it| it.status == Fate::Pending);
-            let open = TransactionStatus::not_run(id, if is_held { Fate::Pending } else { Fate::Unknown });
+            let held = answers.iter().find(|it| it.status == Fate::Pending).cloned();
+            let open = held.unwrap_or(TransactionStatus::not_run(id, Fate::Unknown));
             let confirmed = self.witnessed(&finals).map(|status| (*status).clone());
             confirmed.or((answers.len() >= self.witnesses()).then_some(open))
         };

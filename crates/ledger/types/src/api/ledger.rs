@@ -78,6 +78,41 @@ impl Fate {
     }
 }
 
+/// What a pending transaction waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum WaitReason {
+    /// The next block that its node can still reach.
+    NextBlock,
+    /// Its turn, since blocks are full. It has a reserved place.
+    Backlog,
+    /// Its turn, with no reserved place.
+    Queued,
+    /// The end of the operators' hold.
+    Held,
+    /// The conversion of a large account.
+    Converting,
+    /// The repair of an item that failed to convert.
+    Parked,
+    /// Something that only a later release knows.
+    #[serde(other)]
+    Other,
+}
+
+impl std::fmt::Display for WaitReason {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::NextBlock => "it waits for the next block",
+            Self::Backlog => "blocks are full, and it has a reserved place",
+            Self::Queued => "it waits for its member's turn, with no reserved place",
+            Self::Held => "the operators hold such calls",
+            Self::Converting => "it needs a large account that is being converted",
+            Self::Parked => "it needs an item that awaits a repair",
+            Self::Other => "it waits",
+        })
+    }
+}
+
 /// The answer of `GET /v1/transactions/ID`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TransactionStatus {
@@ -92,6 +127,12 @@ pub struct TransactionStatus {
     /// The code that its receipt holds in place of those words, if so. The header's `receipts_hash` covers this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub coded_error: Option<String>,
+    /// What it waits for, if it is pending.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<WaitReason>,
+    /// The block that this node expects to run it, if it waits for nothing but blocks. It is no promise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expected_height: Option<Height>,
 }
 
 impl TransactionStatus {
@@ -103,12 +144,12 @@ impl TransactionStatus {
         };
         let error = stored.clone().map(crate::reason::in_words);
         let coded_error = stored.filter(|stored| Some(stored) != error.as_ref());
-        Self { id, status, height: Some(height), error, coded_error }
+        Self { id, status, height: Some(height), error, coded_error, reason: None, expected_height: None }
     }
 
     /// The status of a transaction that no known block has run.
     pub fn not_run(id: Hash, status: Fate) -> Self {
-        Self { id, status, height: None, error: None, coded_error: None }
+        Self { id, status, height: None, error: None, coded_error: None, reason: None, expected_height: None }
     }
 }
 

@@ -11,7 +11,7 @@ use stepwise_engine::{Checked, Copies, Fault, Rejected, Rejection, State};
 use stepwise_host::panics::contain;
 use stepwise_lifecycle::may_be_in_reach;
 use stepwise_pool::Answer;
-use stepwise_types::{Hash, Height, Transaction};
+use stepwise_types::{Hash, Height, Transaction, api::WaitReason};
 
 pub type Verdicts = Vec<Result<Hash, Refused>>;
 
@@ -28,9 +28,7 @@ impl Owner {
     pub(super) fn admit(&mut self, transactions: Vec<Transaction>) -> Result<Vec<Admission>, Unavailable> {
         self.life.serving()?;
         let state = self.state.clone().ok_or(Unavailable::Syncing)?;
-        // From the middle of its time on, the next block's leader may have chosen what goes in.
-        let middle = state.header().time_ms.saturating_add(state.params().block_time_ms / 2);
-        let closed = state.height() + Height::from(self.clock.until(middle).is_zero());
+        let closed = self.last_closed(&state);
         self.queue.set_time(self.clock.now_ms().saturating_sub(state.header().time_ms));
         let (void, mut unknown) = (self.chain.void_after(state.header()), Vec::new());
         let screen = |transaction: Transaction| {
@@ -52,6 +50,24 @@ impl Owner {
         let placed = checked.and_then(|checked| self.place(&state, checked));
         let mut placed = placed.map_err(|fault| self.life.refuse(fault))?.into_iter();
         Ok(screened.into_iter().filter_map(|known| known.or_else(|| placed.next())).collect())
+    }
+
+    /// The last block that takes no more calls. From the middle of its time on, its leader may have chosen what goes in.
+    fn last_closed(&self, state: &State) -> Height {
+        let middle = state.header().time_ms.saturating_add(state.params().block_time_ms / 2);
+        state.height() + Height::from(self.clock.until(middle).is_zero())
+    }
+
+    /// What a client's transaction waits for, and its likely block.
+    pub fn outlook(&self, id: &Hash) -> Option<(WaitReason, Option<Height>)> {
+        let (state, call) = (self.state.as_ref()?, &*self.queue.get(id)?.call);
+        Some(match self.queue.outlook(id)? {
+            (WaitReason::Held, _) if self.waits.awaits_account(id) => (WaitReason::Converting, None),
+            (WaitReason::Queued, _) if self.waits.need_repair(state, &[call]).ok()? == [true] => {
+                (WaitReason::Parked, None)
+            }
+            outlook => outlook,
+        })
     }
 
     fn place(

@@ -130,6 +130,11 @@ impl Waits {
         }
     }
 
+    /// Whether a transaction has had to wait for a large account.
+    pub fn awaits_account(&self, id: &Hash) -> bool {
+        self.awaited.contains_key(id)
+    }
+
     /// Finds the large ones among some accounts.
     fn learn(&mut self, state: &State, accounts: &Accounts) -> Result<(), Fault> {
         for account in accounts {

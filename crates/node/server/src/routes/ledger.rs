@@ -24,7 +24,7 @@ use std::ops::RangeInclusive;
 use stepwise_node::Refused;
 use stepwise_types::{
     Hash, Height, Transaction,
-    api::{Accepted, Answer, Cause, Fate, Problem, Submitted, TransactionStatus, Unsigned},
+    api::{Accepted, Answer, Cause, Fate, Problem, Submitted, TransactionStatus, Unsigned, WaitReason},
     limits::MAX_CALL_BYTES,
 };
 
@@ -161,10 +161,17 @@ pub async fn transaction(
     let look = || Ok::<_, Refusal>(views::transaction(id, app.node.transaction(&id)?));
     let settled = app.until(wait.deadline(), || Ok(Some(look()?).filter(|it| it.status.is_final()))).await?;
     let status = settled.map_or_else(look, Ok)?;
-    Ok(Json(match viewer.member() {
+    let mut status = match viewer.member() {
         Some(member) => app.own_status(member, status).await?,
         None => status,
-    }))
+    };
+    if status.status == Fate::Pending {
+        // A call that the pool has just let go is in the block that the node is about to serve.
+        let (reason, height) = app.node.outlook(id).await.unwrap_or((WaitReason::NextBlock, Some(0)));
+        let next = app.node.serving()?.height() + 1;
+        (status.reason, status.expected_height) = (Some(reason), height.map(|it| it.max(next)));
+    }
+    Ok(Json(status))
 }
 
 /// Ask what became of a payment, whichever start it was signed with

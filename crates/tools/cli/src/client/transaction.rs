@@ -224,7 +224,11 @@ fn report(status: &TransactionStatus, output: Output) -> anyhow::Result<()> {
         Fate::Succeeded => format!("succeeded at height {height}"),
         Fate::Failed => format!("failed at height {height}: {error}"),
         Fate::Expired => "expired, and will never run".to_owned(),
-        Fate::Pending => "is pending".to_owned(),
+        Fate::Pending => {
+            let reason = status.reason.map(|it| format!(": {it}")).unwrap_or_default();
+            let block = status.expected_height.map(|it| format!("; expect it in block {it}"));
+            format!("is pending{reason}{}", block.unwrap_or_default())
+        }
         Fate::Unknown => "has no outcome that enough nodes confirm".to_owned(),
     };
     output.announce(status, format!("{} {words}", status.id));
