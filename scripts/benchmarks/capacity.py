@@ -1,12 +1,13 @@
 """Finds whether four validators carry a rate of standard traffic, with every answer checked.
 
 They run marrow-v2, or with `--migrate` they migrate to it. The figures leave out the first blocks, in which
-caches are cold. docs/reference/performance.md has the results.
+caches are cold. With `--salaries`, one member pays a file beside that traffic. docs/reference/performance.md has the results.
 """
 
 import argparse
 import contextlib
 import itertools
+import json
 import re
 import shutil
 import signal
@@ -14,6 +15,7 @@ import statistics
 import sys
 import tempfile
 import threading
+import time
 from collections import Counter
 from pathlib import Path
 from typing import Any
@@ -27,6 +29,9 @@ PARTS = ["transactions", "total_ms", "signatures_ms", "execution_ms", "commit_ms
 
 class Capacity(Network):
     has_slow = False
+    # Options of `load`.
+    packing: tuple[str, ...] = ()
+    salaries = 0
 
     def prepare(self, accounts: int, is_converted: bool) -> None:
         generate = f"genesis generate --profile standin --accounts {accounts} --seed 1 --out"
@@ -36,6 +41,27 @@ class Capacity(Network):
             shutil.copytree(self.folder / "old/keys", self.folder / "genesis/keys")
             shutil.rmtree(self.folder / "old")
 
+    def write_salaries(self) -> None:
+        """Has the richest of the first accounts pay a cent to each of them."""
+        export = self.spawn([self.binary, "export", "--snapshot", "genesis"], self.client_cores)
+        assert export.stdout
+        accounts = (json.loads(line) for line in export.stdout if b'"owner"' in line)
+        rows = list(itertools.islice(accounts, self.salaries))
+        export.kill()
+        payer = max(rows, key=lambda row: int(row["balance"]))["account"]
+        lines = (f"{payer},{row['account']},0.01\n" for row in rows)
+        (self.folder / "salaries.csv").write_text("from,to,amount\n" + "".join(lines))
+
+    def pay_salaries(self) -> None:
+        began, line = (
+            time.monotonic(),
+            "tx send --file salaries.csv --decimals 2 --payment-id salaries --key genesis/keys",
+        )
+        output, _ = self.start(line, "--node", ",".join(self.apis)).communicate()
+        seconds, report = time.monotonic() - began, json.loads(output)
+        counts = ", ".join(f"{report[it]} {it}" for it in ("succeeded", "failed", "unknown"))
+        print(f"salaries: {counts}, {seconds:.0f} s from the command's start to its end", flush=True)
+
     def run(self, rate: int, warm_blocks: int, blocks: int | None) -> tuple[Any, range, Counter[str]]:
         """Measures some `blocks`, or else a migration. Gives the report, their heights, and the threads' seconds."""
         self.found()
@@ -44,15 +70,21 @@ class Capacity(Network):
             ended = threading.Event()
             self.cleanup.callback(ended.set)
             threading.Thread(target=withhold, args=(self.validators[-1], PERIOD_MS // 2, ended)).start()
-        load = self.load(rate, 1, "--duration", "24h")
+        load = self.load(rate, 1, "--duration", "24h", *self.packing)
         chain = (block for block in self.blocks() if block["transactions"] or load.poll() is not None)
         last = list(itertools.islice(chain, warm_blocks))[-1]
         first = last["height"] + 1 if blocks else self.authorize(CODE)
         while last["height"] < first - 1:
             last = next(chain)
         before = sum(map(processor_seconds, self.validators), Counter[str]())
+        paying = threading.Thread(target=self.pay_salaries if self.salaries else None)
+        paying.start()
         last = next(chain)
-        while last["height"] < first + (blocks or 0) - 1 or last["migration"]["phase"] == "migrating":
+        while (
+            last["height"] < first + (blocks or 0) - 1
+            or last["migration"]["phase"] == "migrating"
+            or paying.is_alive()
+        ):
             last = next(chain)
         spent = sum(map(processor_seconds, self.validators), Counter[str]()) - before
         load.send_signal(signal.SIGINT)
@@ -101,6 +133,12 @@ def main() -> int:
     )
     parser.add_argument("--cores", type=int, default=2, help="for each validator (%(default)s)")
     parser.add_argument("--migrate", action="store_true", help="measure the blocks from H to F")
+    parser.add_argument("--envelopes", action="store_true", help="send each member's calls together")
+    parser.add_argument("--payment-ids", action="store_true", help="give each envelope or call an id")
+    parser.add_argument(
+        "--salaries", type=int, default=0, help="rows of one member's file of payments (none)"
+    )
+    parser.add_argument("--genesis", type=Path, help="a genesis folder with its keys, in place of a new one")
     parser.add_argument("--slow", action="store_true", help="stop one validator for half of the time")
     parser.add_argument("--accounts", type=int, default=10_000_000, help="accounts (%(default)s)")
     parser.add_argument("--warm-blocks", type=int, default=8, help="blocks that are left out (%(default)s)")
@@ -114,7 +152,14 @@ def main() -> int:
         network = Capacity(options.binary.resolve(), options.cores, folder, cleanup)
         network.client = (options.client or options.binary).resolve()
         network.has_slow, network.capacity = options.slow, options.capacity
-        network.prepare(options.accounts, is_converted=not options.migrate)
+        network.packing = ("--envelopes",) * options.envelopes + ("--payment-ids",) * options.payment_ids
+        if options.genesis:
+            network.take_genesis(options.genesis, options.accounts)
+        else:
+            network.prepare(options.accounts, is_converted=not options.migrate)
+        if options.salaries:
+            network.salaries = options.salaries
+            network.write_salaries()
         blocks = None if options.migrate else options.blocks
         report, heights, spent = network.run(options.rate, options.warm_blocks, blocks)
         show(report, heights, spent)

@@ -4,8 +4,9 @@ from . import calls
 from .answers import Account, FeedCall, FeedPage, Funds, Hold, Posting, Read, Status
 from .client import Client
 from .credentials import Tls
+from .files import read_payments
 from .nodes import OtherHistory, Pruned, Refused, Unavailable
-from .outcomes import Expired, Failed, Outcome, Rejected, Succeeded, Unknown
+from .outcomes import Expired, Failed, Outcome, Paid, Rejected, Succeeded, Unknown
 from .signing import Key, Transaction
 from .statements import Balances, Statement
 
@@ -22,6 +23,7 @@ __all__ = [
     "Key",
     "OtherHistory",
     "Outcome",
+    "Paid",
     "Posting",
     "Pruned",
     "Read",
@@ -35,4 +37,5 @@ __all__ = [
     "Unavailable",
     "Unknown",
     "calls",
+    "read_payments",
 ]

@@ -15,13 +15,12 @@ from .checkpoints import NOTHING_SEEN
 from .credentials import Tls, TlsPool
 from .members import Members
 from .nodes import PROBLEM, STATUS, Behind, Nodes, Pruned, Reading, Refused, Request, Unavailable
-from .outcomes import Expired, Failed, Outcome, Rejected, Succeeded, Unknown
-from .signing import Key, Transaction, public_key
+from .outcomes import Expired, Failed, Outcome, Paid, Rejected, Succeeded, Unknown
+from .paying import PayRun, read_record
+from .signing import LIFETIME_BLOCKS, MAX_CALL_BYTES, Key, Transaction, public_key
 from .statements import Statements
 
-LIFETIME_BLOCKS = 50
 RESEND_BLOCKS = 3
-MAX_CALL_BYTES = 128 << 10
 FLAWS = {PROBLEM + name for name in ("bad-call", "not-member", "expiry-too-far", "forbidden")}
 
 
@@ -133,6 +132,30 @@ class Client:
             )
         except (Unavailable, Pruned, Refused) as error:
             return Unknown(f"no final status ({error}){refused}")
+
+    def pay(
+        self,
+        key: Key,
+        calls: Sequence[str],
+        payment_id: str,
+        *,
+        timeout: float = 600,
+        progress: Callable[[int], object] = lambda _: None,
+    ) -> list[Paid]:
+        """Runs each call once under the member's own id for them, and gives their outcomes. It needs protocol 6.
+
+        For three days it is safe to repeat, from any process and with nothing stored. It raises Refused if a call is
+        malformed, before it sends any, or if the id has been used for other calls. Once `timeout` seconds bring no
+        outcome, the rest are Unknown. `progress` is told how many are known.
+        """
+        return PayRun(self._nodes, self.chain_id, key, payment_id, calls).finish(timeout, progress)
+
+    def paid(self, member: str, payment_id: str) -> list[Paid | None] | None:
+        """Gives what has run under a payment id, which covers the first 1,024 calls of a list at most."""
+        self._nodes.forget_lost_heights(deadline := self._deadline())
+        height = max(self.height, self._nodes.tip(deadline)[0])
+        record = read_record(self._nodes, public_key(member), payment_id, height, deadline)
+        return record.calls if record else None
 
     def query(self, query: Json) -> Read[Json]:
         """Runs any query of the runtime."""

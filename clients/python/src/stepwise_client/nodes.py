@@ -66,9 +66,9 @@ class Pruned(Exception):
 class Refused(Exception):
     """A node refused the request for good."""
 
-    def __init__(self, type: str, detail: str) -> None:
+    def __init__(self, type: str, detail: str, call: int | None = None) -> None:
         super().__init__(type, detail)
-        self.type, self.detail = type, detail
+        self.type, self.detail, self.call = type, detail, call
 
     def __str__(self) -> str:
         return f"{self.type}: {self.detail}"
@@ -305,6 +305,7 @@ class Nodes:
         parse: Callable[[Json], T],
         deadline: float,
         narrowed: Callable[[list[T]], Request | None] = lambda _: None,
+        may_stand_alone: Callable[[T], bool] = lambda _: True,
     ) -> T:
         """Asks again and again for an answer that changes with the blocks, until the deciding nodes have given one.
 
@@ -313,7 +314,11 @@ class Nodes:
         # The nodes are asked in turn, so they share the wait.
         end = time.monotonic() + request.wait
         return self._concur(
-            lambda *_: replace(request, wait=max(end - time.monotonic(), 0)), parse, deadline, narrowed
+            lambda *_: replace(request, wait=max(end - time.monotonic(), 0)),
+            parse,
+            deadline,
+            narrowed,
+            may_stand_alone,
         )
 
     def _concur(
@@ -322,6 +327,7 @@ class Nodes:
         parse: Callable[[Json], T],
         deadline: float,
         narrowed: Callable[[list[T]], Request | None],
+        may_stand_alone: Callable[[T], bool] = lambda _: True,
     ) -> T:
         said: list[tuple[_Node, T]] = []
         unconfirmed: dict[_Node, str] = {}
@@ -334,7 +340,7 @@ class Nodes:
 
         while time.monotonic() < deadline:
             latest: list[T] = []
-            for node, answer in self._round(unless_resting, parse, deadline, lambda _: True):
+            for node, answer in self._round(unless_resting, parse, deadline, may_stand_alone):
                 unconfirmed.pop(node, None)
                 if isinstance(answer, Refused):
                     alike = refusing.setdefault((answer.type, answer.kept_height), set())
@@ -580,7 +586,7 @@ def _problem(answer: Reply) -> Refused | _Setback:
     # A 404 can mean that the node is far behind, and a 408 that the way to it is slow.
     is_about_node = answer.status >= 500 or answer.status in (404, 408, 410, 429) or type in ABOUT_THE_NODE
     if type.startswith(PROBLEM) and not is_about_node:
-        return Refused(type, detail)
+        return Refused(type, detail, body["call"] if isinstance(body.get("call"), int) else None)
     retry_after = answer.headers.get("Retry-After", "")
     rest = int(retry_after) if retry_after.isdecimal() else 0
     return _Setback(f"{answer.status} {type}: {detail}", type, max(rest, REST_SECONDS))

@@ -39,3 +39,11 @@ class Unknown:
 
 
 Outcome = Succeeded | Failed | Expired | Rejected | Unknown
+
+
+@dataclass(frozen=True)
+class Paid:
+    """One call under a payment id. `id` is the one under which it ran, by which the feed and statements know it."""
+
+    id: str | None
+    outcome: Succeeded | Failed | Unknown

@@ -3,7 +3,7 @@
 import hashlib
 import json
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Protocol, Self
@@ -14,6 +14,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 # A transaction that names no start can run no earlier than this many blocks before it expires.
 WINDOW_BLOCKS = 100
 MAX_LIFE_BLOCKS = 1_000_000
+LIFETIME_BLOCKS = 50
+MAX_CALL_BYTES = 128 << 10
+MAX_PAYMENT_ID_BYTES = 64
 # Starts a nonce that names its chain, member and start, as those of `stepwise tx send` do.
 NONCE_MARK = bytes.fromhex("57e9315e")
 
@@ -164,6 +167,21 @@ class Key:
             transaction, signature=signature, key=None if self.public == self.member else self.public
         )
 
+    def sign_envelope(
+        self, calls: Sequence[str], chain_id: str, expires: int, nonce: bytes, payment_id: str
+    ) -> str:
+        """Gives the body of `POST /v1/transactions` that has these calls under one signature. It needs protocol 6."""
+        name = payment_id.encode()
+        head = (
+            bytes.fromhex(f"{chain_id}{self.member}{0:016x}{expires:016x}")
+            + nonce
+            + bytes([len(name)])
+            + name
+        )
+        signature = self._private.sign(b"stepwise-tx-v3" + head + framed(calls)).hex()
+        body = {"signer": self.member, "expires": expires, "nonce": nonce.hex(), "payment_id": payment_id}
+        return json.dumps(body | {"calls": list(calls), "signature": signature, "key": self.public})
+
     def sign_keys(self, keys: Iterable[str], chain_id: str, sequence: int, branch: str | None) -> str:
         """Gives the body of `POST /v1/keys` that lets only these keys sign for the member."""
         listed = sorted({public_key(key) for key in keys})
@@ -171,6 +189,11 @@ class Key:
         signature = self._private.sign(b"stepwise-keys-v1" + bytes.fromhex("".join(parts))).hex()
         change = {"to": {"member": self.member, "keys": listed}, "sequence": sequence, "branch": branch}
         return json.dumps(change | {"key": self.public, "signature": signature})
+
+
+def framed(calls: Iterable[str]) -> bytes:
+    """Gives calls as an envelope signs them, each after its length."""
+    return b"".join(len(text).to_bytes(4, "big") + text for text in map(str.encode, calls))
 
 
 def _naming(chain_id: str, member: str, starts: int | None) -> bytes:

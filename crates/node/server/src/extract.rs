@@ -13,7 +13,7 @@ use serde_json::value::RawValue;
 use std::{fmt, str::FromStr, time::Duration};
 use stepwise_types::{
     Height, Transaction,
-    api::{Cause, MAX_BATCH, MAX_WAIT_SECONDS, Problem},
+    api::{Cause, MAX_BATCH, MAX_WAIT_SECONDS, Problem, Submission},
 };
 use tokio::time::Instant;
 
@@ -94,32 +94,49 @@ pub fn json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Problem> {
     serde_json::from_slice(body).map_err(malformed)
 }
 
-/// Reads one transaction.
-pub fn transaction(text: &[u8]) -> Result<Transaction, Problem> {
+/// The calls of a transaction or an envelope. There is at least one.
+pub type Calls = Vec<Transaction>;
+
+/// Reads one transaction or envelope.
+pub fn transaction(text: &[u8]) -> Result<Calls, Problem> {
     // Serde would also take an array of the five values, which is no part of the format.
     if text.trim_ascii_start().starts_with(b"{") {
-        json(text)
+        json::<Submission>(text)?.into_calls()
     } else {
         Err(malformed("a transaction is a JSON object with signer, expires, nonce, call and signature"))
     }
 }
 
 /// Reads an array of transactions. One bad element does not spoil the others.
-pub fn transactions(body: &[u8]) -> Result<Vec<Result<Transaction, Problem>>, Problem> {
+pub fn transactions(body: &[u8]) -> Result<Vec<Result<Calls, Problem>>, Problem> {
     // Most arrays are sound, and need only one pass.
-    if let Ok(all) = serde_json::from_slice::<Vec<Object>>(body)
-        && all.len() <= MAX_BATCH
-    {
-        return Ok(all.into_iter().map(|Object(transaction)| Ok(transaction)).collect());
+    if let Ok(all) = serde_json::from_slice::<Vec<Object>>(body) {
+        return within_limit(all.into_iter().map(|Object(submission)| submission.into_calls()));
     }
     let Elements(elements) = json(body)?;
-    let too_many =
-        || Problem::new(Cause::TooLarge, format!("an array holds {MAX_BATCH} transactions at most"));
-    Ok(elements.ok_or_else(too_many)?.iter().map(|element| transaction(element.get().as_bytes())).collect())
+    within_limit(elements.ok_or_else(too_many)?.iter().map(|element| transaction(element.get().as_bytes())))
+}
+
+fn within_limit(
+    elements: impl Iterator<Item = Result<Calls, Problem>>,
+) -> Result<Vec<Result<Calls, Problem>>, Problem> {
+    let mut calls = 0;
+    let count = |element: Result<Calls, Problem>| {
+        calls += element.as_ref().map_or(1, Vec::len);
+        if calls <= MAX_BATCH { Ok(element) } else { Err(too_many()) }
+    };
+    elements.map(count).collect()
+}
+
+fn too_many() -> Problem {
+    Problem::new(
+        Cause::TooLarge,
+        format!("an array holds {MAX_BATCH} transactions at most, counting each call of an envelope"),
+    )
 }
 
 /// A transaction that is written as a JSON object.
-struct Object(Transaction);
+struct Object(Submission<'static>);
 
 impl<'de> Deserialize<'de> for Object {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
@@ -130,14 +147,14 @@ impl<'de> Deserialize<'de> for Object {
 struct Fields;
 
 impl<'de> Visitor<'de> for Fields {
-    type Value = Transaction;
+    type Value = Submission<'static>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("a transaction")
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, fields: A) -> Result<Transaction, A::Error> {
-        Transaction::deserialize(MapAccessDeserializer::new(fields))
+    fn visit_map<A: MapAccess<'de>>(self, fields: A) -> Result<Self::Value, A::Error> {
+        Submission::deserialize(MapAccessDeserializer::new(fields))
     }
 }
 
@@ -189,8 +206,8 @@ mod tests {
         let lone_surrogate = text.replace('é', "\\ud800");
         let body = format!(" [null, {text}, {as_array}, {lone_surrogate}, {{\"expires\": 1e999}}, {text}]");
         let read: Vec<_> = transactions(body.as_bytes()).unwrap().into_iter().map(Result::ok).collect();
-        assert_eq!(read, [None, Some(good.clone()), None, None, None, Some(good.clone())]);
-        assert_eq!(transactions(format!("[{text}]").as_bytes()).unwrap(), [Ok(good)]);
+        assert_eq!(read, [None, Some(vec![good.clone()]), None, None, None, Some(vec![good.clone()])]);
+        assert_eq!(transactions(format!("[{text}]").as_bytes()).unwrap(), [Ok(vec![good])]);
         assert!(transactions(format!("[{as_array}]").as_bytes()).unwrap()[0].is_err());
     }
 

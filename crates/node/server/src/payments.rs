@@ -62,13 +62,13 @@ struct Clients {
 type Waiting = BTreeMap<Hash, (Instant, Height)>;
 
 impl Payments {
-    /// Notes the answers that a client gets for its calls.
-    pub fn note(&self, answers: &[Result<Hash, Problem>]) {
+    /// Notes the answers that a client gets for its submissions: their calls' ids, or a problem with the number of calls.
+    pub fn note<'a>(&self, answers: impl IntoIterator<Item = Result<&'a [Hash], (&'a Problem, usize)>>) {
         let (now, mut arrivals) = (Instant::now(), self.arrivals.lock());
         for answer in answers {
             match answer {
-                Ok(id) => arrivals.accept(*id, now),
-                Err(problem) => arrivals.refused += u64::from(is_put_off(problem)),
+                Ok(ids) => ids.iter().for_each(|id| arrivals.accept(*id, now)),
+                Err((problem, calls)) => arrivals.refused += u64::from(is_put_off(problem)) * calls as u64,
             }
         }
     }
@@ -205,10 +205,12 @@ mod tests {
     #[test]
     fn the_sample_is_bounded_and_only_calls_that_are_put_off_count_as_refused() {
         let (payments, id) = (Payments::default(), |index: u32| Hash::of(&index.to_le_bytes()));
-        payments.note(&Vec::from_iter((0..1000).map(|index| Ok(id(index)))));
+        payments.note([Ok(&Vec::from_iter((0..1000).map(id))[..])]);
         payments.note(
-            &[Cause::PoolFull, Cause::Syncing, Cause::BadCall, Cause::Held]
-                .map(|it| Err(Problem::new(it, ""))),
+            [Cause::PoolFull, Cause::Syncing, Cause::BadCall, Cause::Held]
+                .map(|it| Problem::new(it, ""))
+                .iter()
+                .map(|it| Err((it, 1))),
         );
         let (arrivals, mut lowest) = (payments.arrivals.lock(), Vec::from_iter((0..1000).map(id)));
         lowest.sort();

@@ -129,7 +129,8 @@ fn rejected(rejection: Rejection) -> Problem {
         }
         Rejection::NotMember(_) | Rejection::NotItsKey { .. } => Cause::NotMember,
         Rejection::BadSignature => Cause::BadSignature,
-        Rejection::Malformed(_) | Rejection::NoEnvelopes | Rejection::PaymentIdReused => Cause::BadCall,
+        Rejection::Malformed(_) | Rejection::NoEnvelopes => Cause::BadCall,
+        Rejection::PaymentIdReused => Cause::PaymentIdReused,
     };
     Problem::new(cause, rejection)
 }

@@ -2,6 +2,7 @@
 
 use crate::{
     entry::{Entry, Label},
+    envelopes::Pinned,
     queue::Queue,
 };
 use foldhash::fast::RandomState;
@@ -30,6 +31,8 @@ pub struct Copies {
     peer_bytes: HashMap<PublicKey, u64, RandomState>,
     /// Never iterated in order.
     member_faces: HashMap<PublicKey, u64, RandomState>,
+    /// A copy of an envelope comes in one peer's batch, so its bytes are that peer's.
+    pinned: Pinned,
     bytes: u64,
     pub face: u64,
 }
@@ -83,8 +86,9 @@ impl Copies {
 
     fn put(&mut self, peer: PublicKey, entry: Entry) {
         self.face += entry.face;
-        self.bytes += entry.bytes;
-        *self.peer_bytes.entry(peer).or_default() += entry.bytes;
+        let bytes = entry.bytes + self.pinned.add(&entry);
+        self.bytes += bytes;
+        *self.peer_bytes.entry(peer).or_default() += bytes;
         *self.member_faces.entry(entry.checked.signer).or_default() += entry.face;
         self.numbers.insert(entry.checked.id(), entry.number);
         self.entries.insert(entry.number, (peer, entry));
@@ -93,8 +97,9 @@ impl Copies {
     pub fn take(&mut self, id: &Hash) -> Option<Entry> {
         let (peer, entry) = self.entries.remove(&self.numbers.remove(id)?)?;
         self.face -= entry.face;
-        self.bytes -= entry.bytes;
-        self.peer_bytes.entry(peer).and_modify(|bytes| *bytes -= entry.bytes);
+        let bytes = entry.bytes + self.pinned.remove(&entry);
+        self.bytes -= bytes;
+        self.peer_bytes.entry(peer).and_modify(|held| *held = held.saturating_sub(bytes));
         self.member_faces.entry(entry.checked.signer).and_modify(|face| *face -= entry.face);
         Some(entry)
     }

@@ -11,8 +11,12 @@ pub const OVERHEAD_BYTES: u64 = 512;
 /// Bytes beyond this many count twice. The large blocks of such calls need the rest of a node's memory.
 const SMALL_BYTES: u64 = 8 << 10;
 
+/// What a transaction has beside its call.
+const SIGNED_BYTES: u64 = 116;
+
 pub fn memory(transaction: &Transaction) -> u64 {
-    let bytes = transaction.encoded_size() as u64;
+    // A call of an envelope has a copy of the signed fields.
+    let bytes = transaction.encoded_size() as u64 + transaction.part.as_ref().map_or(0, |_| SIGNED_BYTES);
     bytes + bytes.saturating_sub(SMALL_BYTES) + OVERHEAD_BYTES
 }
 

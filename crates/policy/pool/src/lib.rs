@@ -6,6 +6,7 @@
 //! | A call is charged by weight, and a member's share follows its usual weight | `members`, `shares` | [`finalized`](Queue::finalized), [`recall`](Queue::recall) |
 //! | Accept what has a reserved place, and queue the rest | `reserve` | [`insert`](Queue::insert) |
 //! | A block takes the oldest calls, within the members' shares | `order` | [`in_block_order`](Queue::in_block_order) |
+//! | An envelope's calls keep their order, and are spread | `envelopes` | [`in_block_order`](Queue::in_block_order) |
 //! | Send the leader the front of the queue | `outbox`, `copies` | [`outgoing`](Queue::outgoing), [`insert_copy`](Queue::insert_copy) |
 //! | A call stays while any key that signed it does | `signatures` | [`revoke`](Queue::revoke) |
 //! | A call that cannot run sleeps | `sleep` | [`hold_back`](Queue::hold_back), [`wake`](Queue::wake) |
@@ -15,6 +16,7 @@
 
 mod copies;
 mod entry;
+mod envelopes;
 mod members;
 mod memory;
 mod order;

@@ -78,10 +78,11 @@ impl Queue {
         let calls = self.by_age(own.chain(self.copies.after(after)), can_run);
         let is_calm = calls.iter().map(|(_, charge)| charge).sum::<u64>() <= self.size.weight / 2
             && calls.iter().all(|(entry, _)| !entry.is_claimed && entry.claimants.is_empty());
-        let order = match is_calm {
+        let mut order = match is_calm {
             true => calls.into_iter().map(|(entry, _)| entry).collect(),
             false => self.contend(calls, most),
         };
+        self.spread(&mut order);
         order.into_iter().map(|entry| (&entry.checked, self.least_weight(entry)))
     }
 

@@ -19,7 +19,7 @@ use std::{
     sync::Arc,
 };
 use stepwise_engine::Checked;
-use stepwise_types::Hash;
+use stepwise_types::{Hash, api::SentBytes};
 
 /// A batch holds this many transactions at most, and is closed at this size.
 pub const BATCH_COUNT: usize = 4096;
@@ -93,7 +93,7 @@ impl Queue {
             }
         }
         outbox.seen = self.latest;
-        let (mut entries, mut bytes) = (Vec::new(), 0);
+        let (mut entries, mut bytes, mut size) = (Vec::new(), 0, SentBytes::default());
         while bytes < BATCH_BYTES
             && entries.len() < BATCH_COUNT
             && let Some(next) = outbox.unsent.iter_mut().find_map(VecDeque::pop_front)
@@ -101,7 +101,7 @@ impl Queue {
             if let Some(entry) = self.entries.get(&next).filter(|it| it.is_awake())
                 && outbox.sent.insert(next)
             {
-                bytes += entry.checked.encoded_size();
+                bytes += size.of(&entry.checked);
                 entries.push((next, entry.label(), entry.checked.clone()));
             }
         }

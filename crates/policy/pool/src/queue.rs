@@ -3,6 +3,7 @@
 use crate::{
     copies::Copies,
     entry::{Arrival, Entry},
+    envelopes::Pinned,
     members::{Member, Members, Seat},
     outbox::Outbox,
     shares::{Volume, part},
@@ -83,6 +84,8 @@ pub struct Queue {
     /// Never iterated.
     numbers: HashMap<Hash, u64, RandomState>,
     pub(crate) sums: Sums,
+    /// The envelopes of all, and of the accepted ones.
+    pinned: [Pinned; 2],
     pub(crate) latest: u64,
     /// The weight that the last block took from this node, or half of the figure before if that is more.
     pub(crate) carried: u64,
@@ -255,7 +258,7 @@ impl Queue {
     }
 
     pub(crate) fn put(&mut self, entry: Entry) {
-        self.count_in(&entry, |sum, part| *sum += part);
+        self.count_in(&entry, Pinned::add, |sum, part| *sum += part);
         let queued = &mut self.members[entry.member].queued;
         queued.extend((!entry.is_accepted && queued.last() < Some(&entry.number)).then_some(entry.number));
         self.numbers.insert(entry.checked.id(), entry.number);
@@ -264,7 +267,7 @@ impl Queue {
 
     pub(crate) fn take(&mut self, id: &Hash) -> Option<Entry> {
         let entry = self.entries.remove(&self.numbers.remove(id)?).expect("each number has its entry");
-        self.count_in(&entry, |sum, part| *sum -= part);
+        self.count_in(&entry, Pinned::remove, |sum, part| *sum -= part);
         Some(entry)
     }
 
@@ -285,14 +288,21 @@ impl Queue {
     }
 
     /// Applies an entry's part to each sum.
-    fn count_in(&mut self, entry: &Entry, apply: impl Fn(&mut u64, u64)) {
-        let bytes = entry.bytes + size_of_val(&entry.spares[..]) as u64;
+    fn count_in(
+        &mut self,
+        entry: &Entry,
+        pin: impl Fn(&mut Pinned, &Entry) -> u64,
+        apply: impl Fn(&mut u64, u64),
+    ) {
+        let own = entry.bytes + size_of_val(&entry.spares[..]) as u64;
+        let bytes = own + pin(&mut self.pinned[0], entry);
+        let accepted_bytes = if entry.is_accepted { own + pin(&mut self.pinned[1], entry) } else { 0 };
         let (accepted, ready) = (u64::from(entry.is_accepted), u64::from(entry.wait.is_none()));
         let held = accepted * u64::from(entry.wait == Some(Wait::Release));
         apply(&mut self.sums.face, entry.face);
         apply(&mut self.sums.bytes, bytes);
         apply(&mut self.sums.accepted, accepted);
-        apply(&mut self.sums.accepted_bytes, accepted * bytes);
+        apply(&mut self.sums.accepted_bytes, accepted_bytes);
         apply(&mut self.sums.held_back, 1 - ready);
         self.change_member(entry.member, |member| {
             apply(&mut member.count, 1);

@@ -1,5 +1,6 @@
 //! A queue with made-up transactions and blocks.
 
+mod envelopes;
 mod filled;
 mod floods;
 mod network;

@@ -2,17 +2,18 @@
 
 use crate::{Certificates, Error, Seen, Verifier, credentials::local_token};
 use bytes::Bytes;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{RequestBuilder, Response, Url, header, redirect};
 use serde::{Serialize, de::DeserializeOwned};
-use std::{borrow::Borrow, net::IpAddr, str::FromStr, sync::Arc, time::Duration};
+use std::{borrow::Borrow, iter::repeat, net::IpAddr, str::FromStr, sync::Arc, time::Duration};
 use stepwise_trust::{RecoveryFile, Testimony};
 use stepwise_types::{
     Genesis, Hash, Height, KeyChange, PublicKey, Transaction,
     api::{
         AT_HEADER, Accepted, Answer, BlockResults, BlockSummary, CHAIN_HEADER, Cause, ConfirmedTip, FeedPage,
         FeedRequest, Governance, LeaveRequest, MAX_RECOVERY_BYTES, MAX_WAIT_SECONDS, Member, NodeStatus,
-        ParkedItems, Problem, ProofForm, ProvenAnswer, SEEN_HEADER, Status, Submitted, TransactionStatus,
-        Unsigned,
+        ParkedItems, PaymentStatus, Problem, ProofForm, ProvenAnswer, SEEN_HEADER, Status, Submission,
+        Submitted, TransactionStatus, Unsigned, are_sent_together,
     },
     governance::{Decision, Message},
 };
@@ -180,30 +181,60 @@ impl Client {
 
     /// What the node's state says of a long-lived transaction. The node does not take it.
     pub async fn outcome(&self, transaction: &Transaction) -> Result<TransactionStatus, Error> {
-        self.json(self.post("/v1/outcome", transaction)).await
+        let place = transaction.part.as_ref().map(|part| format!("?call={}", part.index));
+        self.json(
+            self.post(&format!("/v1/outcome{}", place.unwrap_or_default()), &Submission::of(transaction)),
+        )
+        .await
     }
 
-    /// Hands over one transaction. Sending the same one again, to any node, is safe.
+    /// Hands over one transaction, or the whole envelope of a call, and gives that id. Sending the same one again, to any node, is safe.
     pub async fn submit(&self, transaction: &Transaction) -> Result<Hash, Error> {
-        let accepted: Accepted = self.json(self.post("/v1/transactions", &transaction)).await?;
+        let accepted: Accepted =
+            self.json(self.post("/v1/transactions", &Submission::of(transaction))).await?;
         Ok(accepted.id)
     }
 
-    /// Hands over up to `api::MAX_BATCH` transactions, and gives an id or a problem for each.
+    /// Hands over up to `api::MAX_BATCH` transactions, and gives an id or a problem for each. Calls of one envelope that
+    /// follow each other go as that whole envelope, and share its answer.
     pub async fn submit_all(
         &self,
         transactions: &[impl Borrow<Transaction>],
     ) -> Result<Vec<Result<Hash, Problem>>, Error> {
         let transactions: Vec<&Transaction> = transactions.iter().map(Borrow::borrow).collect();
-        let answers: Vec<Submitted> = self.json(self.post("/v1/transactions", &transactions)).await?;
-        if answers.len() != transactions.len() {
-            return Err(self.unexpected(format!("{} answers for {}", answers.len(), transactions.len())));
+        let groups = Vec::from_iter(transactions.chunk_by(|one, next| are_sent_together(one, next)));
+        let request =
+            self.post("/v1/transactions", &Vec::from_iter(groups.iter().map(|it| Submission::of(it[0]))));
+        let answers: Vec<Submitted> = self.json(request).await?;
+        if answers.len() != groups.len() {
+            return Err(self.unexpected(format!("{} answers for {}", answers.len(), groups.len())));
         }
-        let results = answers.into_iter().map(|answer| match answer {
-            Submitted::Accepted(accepted) => Ok(accepted.id),
-            Submitted::Refused(problem) => Err(problem),
-        });
-        Ok(results.collect())
+        let result = |(call, answer): (&&Transaction, &Submitted)| match (answer, &call.part) {
+            (Submitted::Accepted(taken), None) => Ok(Ok(taken.id)),
+            (Submitted::Accepted(taken), Some(part)) => {
+                let id = taken.calls.get(usize::from(part.index)).copied();
+                id.map(Ok).ok_or_else(|| self.unexpected("it gave too few ids for an envelope".to_owned()))
+            }
+            (Submitted::Refused(problem), _) => Ok(Err(problem.clone())),
+        };
+        let calls = groups.iter().zip(&answers).flat_map(|(calls, answer)| calls.iter().zip(repeat(answer)));
+        calls.map(result).collect()
+    }
+
+    /// What has run under a member's payment id, at `min_height` or later.
+    pub async fn payment_id(
+        &self,
+        member: &PublicKey,
+        id: &str,
+        min_height: Height,
+    ) -> Result<PaymentStatus, Error> {
+        let path = format!("/v1/payment-ids/{}", utf8_percent_encode(id, NON_ALPHANUMERIC));
+        let shown: PaymentStatus =
+            self.json(self.get(&format!("{path}?member={member}&min_height={min_height}"))).await?;
+        if (&shown.member, shown.payment_id.as_str()) != (member, id) || shown.height < min_height {
+            return Err(self.unexpected("it shows another payment id, or an earlier block".to_owned()));
+        }
+        Ok(shown)
     }
 
     /// What has become of a transaction. The node holds the answer up to `wait` for a final one.

@@ -15,6 +15,7 @@ pub mod keys;
 mod member;
 mod nodes;
 mod pairs;
+pub mod pay_run;
 pub mod payment;
 mod pkcs11;
 mod proof;

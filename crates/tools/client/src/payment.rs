@@ -5,8 +5,8 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use std::{path::Path, time::Duration};
 use stepwise_types::{
-    Hash, Height, Nonce, PublicKey, Signing, Transaction, Void,
-    limits::{EXPIRY_WINDOW, MAX_CALL_BYTES, MAX_LIFE_BLOCKS, PROMISED_EXPIRY},
+    Envelope, Hash, Height, Nonce, PublicKey, Signing, Transaction, Void,
+    limits::{EXPIRY_WINDOW, MAX_CALL_BYTES, MAX_LIFE_BLOCKS, MAX_PAYMENT_LIFE_BLOCKS, PROMISED_EXPIRY},
 };
 
 /// A call to sign. With a nonce it may be a repeat.
@@ -27,6 +27,8 @@ pub struct Order<'a> {
     pub expires: Option<Height>,
     /// The nonce.
     pub nonce: Option<Nonce>,
+    /// The member's own name for it, under which the ledger runs it once.
+    pub payment_id: Option<&'a str>,
 }
 
 /// A signed transaction, and the chain that it is for.
@@ -51,6 +53,28 @@ impl MemberKey {
     /// Without a `member`, the key is taken for a member's first.
     pub fn new(key: Signer, member: Option<PublicKey>) -> Self {
         Self { member: member.unwrap_or(key.public()), key }
+    }
+
+    /// The keys of a file or a folder.
+    fn read(path: &Path, member: Option<PublicKey>) -> Result<Vec<Self>> {
+        let keys = Vec::from_iter(Signer::read(path)?.into_iter().map(|key| Self::new(key, member)));
+        ensure!(
+            member.is_none() || keys.len() == 1,
+            "with --member, name one key file of {}",
+            path.display()
+        );
+        Ok(keys)
+    }
+
+    /// The only key at `path`, or that of the member which owns the account that `call` spends from.
+    pub async fn find(
+        nodes: &Nodes,
+        tip: Tip,
+        path: &Path,
+        member: Option<PublicKey>,
+        call: &str,
+    ) -> Result<Self> {
+        find_key(nodes, tip, Self::read(path, member)?, path, call).await
     }
 
     /// The nonce for a transaction that is signed with no node. That of a long-lived one names its start, which is easily left out of a repeat.
@@ -90,13 +114,8 @@ impl MemberKey {
 impl Order<'_> {
     /// Signs it, and sends no signature. A first copy with a flaw is refused.
     pub async fn sign(&self, nodes: &Nodes) -> Result<Payment> {
-        let Self { call, keys: path, member, chain_id, starts, life, expires, nonce } = *self;
-        let keys = Vec::from_iter(Signer::read(path)?.into_iter().map(|key| MemberKey::new(key, member)));
-        ensure!(
-            member.is_none() || keys.len() == 1,
-            "with --member, name one key file of {}",
-            path.display()
-        );
+        let Self { call, keys: path, member, chain_id, starts, life, expires, nonce, payment_id } = *self;
+        let keys = MemberKey::read(path, member)?;
         let (tip, key) = match nonce {
             Some(nonce) => find_first_signer(nodes, nonce, starts, chain_id, keys, path).await?,
             None => {
@@ -117,7 +136,7 @@ impl Order<'_> {
              Send the stored copy with --signed. If the first named no start, `stepwise tx sign` makes it again"
         );
         let unsigned = Transaction::unsigned(key.member, expires, nonce, call.to_owned());
-        let transaction = key.sign(&tip.chain_id, Transaction { starts, ..unsigned })?;
+        let transaction = key.sign(&tip.chain_id, named(Transaction { starts, ..unsigned }, payment_id)?)?;
         if self.nonce.is_none() {
             nodes.vet(tip, &transaction).await.map_err(Error::from)?;
         }
@@ -154,6 +173,20 @@ async fn blocks_in(nodes: &Nodes, tip: Tip, life: Duration) -> Result<Height> {
         "that life is {blocks} blocks, and the limit is {MAX_LIFE_BLOCKS}"
     );
     Ok((blocks as Height).max(PROMISED_EXPIRY))
+}
+
+/// An unsigned transaction under a payment id, if there is one. It is then an envelope of one call.
+pub fn named(unsigned: Transaction, payment_id: Option<&str>) -> Result<Transaction> {
+    let Some(id) = payment_id else { return Ok(unsigned) };
+    crate::pay_run::check_payment_id(id)?;
+    let Transaction { signer, starts, expires, nonce, call, signature, .. } = unsigned;
+    let life = expires.saturating_sub(starts.unwrap_or(expires));
+    ensure!(
+        life <= MAX_PAYMENT_LIFE_BLOCKS,
+        "a payment with an id lives for {MAX_PAYMENT_LIFE_BLOCKS} blocks at most"
+    );
+    let envelope = Envelope::new(signer, starts, expires, nonce, Some(id.to_owned()), [call])?;
+    envelope.calls(None, signature).next().context("it has a call")
 }
 
 /// Refuses what no chain would ever run.

@@ -35,9 +35,15 @@ impl Nodes {
             .await
         {
             Err(Error::Refused(problem))
-                if [Cause::BadCall, Cause::NotMember, Cause::ExpiryTooFar, Cause::Forbidden]
-                    .iter()
-                    .any(|it| problem.is(*it)) =>
+                if [
+                    Cause::BadCall,
+                    Cause::NotMember,
+                    Cause::ExpiryTooFar,
+                    Cause::Forbidden,
+                    Cause::PaymentIdReused,
+                ]
+                .iter()
+                .any(|it| problem.is(*it)) =>
             {
                 Ok(Err(problem))
             }
@@ -78,9 +84,14 @@ impl Nodes {
 
     async fn witnessed_status(&self, id: Hash, wait: Duration) -> Result<TransactionStatus, Error> {
         let attempt = async |client: Client| {
-            let status @ TransactionStatus { reason, expected_height, .. } = client.transaction(&id, wait).await?;
+            let status @ TransactionStatus { reason, expected_height, .. } =
+                client.transaction(&id, wait).await?;
             let same = comparable(id, status);
-            Ok(if same.status == Fate::Pending { TransactionStatus { reason, expected_height, ..same } } else { same })
+            Ok(if same.status == Fate::Pending {
+                TransactionStatus { reason, expected_height, ..same }
+            } else {
+                same
+            })
         };
         let judge = |answers: &[TransactionStatus]| {
             let finals = Vec::from_iter(answers.iter().filter(|it| it.status.is_final()));
@@ -186,8 +197,11 @@ async fn follow(
         Some(refusal) if refusal.is_retryable() => Duration::ZERO,
         _ => POLL.min(Duration::from_millis(chain.block_time_ms.saturating_mul(blocks_left))),
     };
-    // A long-lived copy that ran long ago is only in the state.
-    let stored = match sent.starts.is_some() || blocks_left == 0 && !sent.names_start(&chain_id) {
+    // A long-lived copy that ran long ago is only in the state, and so is what ran under the same payment id.
+    let stored = match sent.starts.is_some()
+        || sent.payment_key().is_some()
+        || blocks_left == 0 && !sent.names_start(&chain_id)
+    {
         true => Some(client.outcome(sent).await?).filter(|it| it.status.is_final()),
         false => None,
     };
@@ -205,7 +219,7 @@ async fn follow(
 }
 
 /// The same status in this release's words, so that those of different releases are equal.
-fn comparable(id: Hash, status: TransactionStatus) -> TransactionStatus {
+pub(crate) fn comparable(id: Hash, status: TransactionStatus) -> TransactionStatus {
     match (status.status, status.height) {
         (Fate::Succeeded, Some(height)) => TransactionStatus::ran(id, height, Outcome::Succeeded),
         (Fate::Failed, Some(height)) => {

@@ -36,7 +36,10 @@ pub use genesis::{
     generate::{Profile, Recipe, generate},
     import::{
         Escape, Expected, ImportOptions, import,
-        own::{Imported, Map, import_for},
+        own::{
+            Imported, Map, import_for,
+            payments::{PaymentOptions, Payments, read_payments},
+        },
         read_rows,
     },
     staging::Staging,

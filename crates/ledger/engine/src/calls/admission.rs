@@ -78,12 +78,18 @@ impl State {
         verdicts.into_iter().map(judge).collect()
     }
 
-    /// What [`State::admit`] would reject a transaction for if its signature held.
-    pub fn flaw_before_signing(&self, transaction: &Transaction) -> Result<Option<Rejection>, Fault> {
-        match self.check_unsigned(transaction) {
-            Ok(()) => Ok(self.flaws_of_form(&[&transaction.call])?.remove(0)),
-            Err(rejection) => Ok(Some(rejection)),
+    /// What [`State::admit`] would first reject a transaction or an envelope's calls for if the signature held, with the
+    /// call's place. One that has run under its payment id has no flaw of form, whatever the code has become.
+    pub fn flaw_before_signing(&self, calls: &[Transaction]) -> Result<Option<(usize, Rejection)>, Fault> {
+        let flaws = self.flaws_of_form(&Vec::from_iter(calls.iter().map(|it| it.call.as_str())))?;
+        for (place, (call, flaw)) in calls.iter().zip(flaws).enumerate() {
+            let reused = self.reuses_payment_id(call)?.then_some(Rejection::PaymentIdReused);
+            let flaw = if flaw.is_some() && self.paid(call)?.is_some() { None } else { flaw };
+            if let Some(rejection) = self.check_unsigned(call).err().or(reused).or(flaw) {
+                return Ok(Some((place, rejection)));
+            }
         }
+        Ok(None)
     }
 
     fn flaws_of_form(&self, calls: &[&str]) -> Result<Vec<Option<Rejection>>, Fault> {

@@ -1,7 +1,7 @@
 //! Answers about transactions, queries and blocks.
 
-use super::{Problem, Work};
-use crate::{Hash, Header, Height, Nonce, Outcome, Progress, PublicKey, Seal, Transaction};
+use super::{Problem, Submission, Taken, Work};
+use crate::{Hash, Header, Height, Outcome, Progress, PublicKey, Seal, Transaction};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
@@ -17,8 +17,15 @@ pub struct Unsigned {
     pub starts: Option<Height>,
     /// The last height at which it may run.
     pub expires: Height,
+    /// The payment id, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payment_id: Option<String>,
     /// JSON text, which only the runtime interprets.
-    pub call: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub call: Option<String>,
+    /// In place of `call`, those of an envelope.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub calls: Option<Vec<String>>,
     /// The member's key that signs, if that is not its first.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key: Option<PublicKey>,
@@ -27,18 +34,31 @@ pub struct Unsigned {
 impl Unsigned {
     /// The parts of a transaction that anybody may see.
     pub fn of(transaction: &Transaction) -> Self {
-        let Transaction { signer, starts, expires, ref call, key, .. } = *transaction;
-        Self { signer, starts, expires, call: call.clone(), key }
+        let Submission { signer, starts, expires, payment_id, call, calls, key, .. } =
+            Submission::of(transaction);
+        let calls = calls.map(|calls| calls.into_iter().map(String::from).collect());
+        Self {
+            signer,
+            starts,
+            expires,
+            payment_id: payment_id.map(String::from),
+            call: call.map(String::from),
+            calls,
+            key,
+        }
     }
 
-    /// A transaction with these parts, whose signature does not hold.
-    pub fn with_blanks(self) -> Transaction {
-        let Self { signer, starts, expires, call, key } = self;
-        Transaction { starts, key, ..Transaction::unsigned(signer, expires, Nonce::default(), call) }
+    /// A submission with these parts, whose signature does not hold.
+    pub fn with_blanks(self) -> Submission<'static> {
+        let Self { signer, starts, expires, payment_id, call, calls, key } = self;
+        let (payment_id, call) = (payment_id.map(Into::into), call.map(Into::into));
+        let (calls, (nonce, signature)) =
+            (calls.map(|it| it.into_iter().map(Into::into).collect()), Default::default());
+        Submission { signer, starts, expires, nonce, payment_id, call, calls, signature, key }
     }
 }
 
-/// The node has taken a transaction or a governance message. That is no promise that it will run.
+/// The node has taken a message. That is no promise that it will run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Accepted {
     /// Its id.
@@ -50,7 +70,7 @@ pub struct Accepted {
 #[serde(untagged)]
 pub enum Submitted {
     /// It was taken.
-    Accepted(Accepted),
+    Accepted(Taken),
     /// It was not.
     Refused(Problem),
 }

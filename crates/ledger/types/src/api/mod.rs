@@ -18,6 +18,7 @@ mod proof;
 mod proposal;
 mod statement;
 mod status;
+mod submission;
 mod time_left;
 mod trial;
 mod upgrade;
@@ -39,6 +40,7 @@ pub use proof::*;
 pub use proposal::*;
 pub use statement::*;
 pub use status::*;
+pub use submission::*;
 pub use time_left::*;
 pub use trial::*;
 pub use upgrade::*;
@@ -53,7 +55,7 @@ use utoipa::{
 /// The header in which every answer names the node's chain.
 pub const CHAIN_HEADER: &str = "stepwise-chain";
 
-/// The most transactions in one request.
+/// The most calls in one request.
 pub const MAX_BATCH: usize = 10_000;
 
 /// The largest body of a request that carries transactions or a governance message.

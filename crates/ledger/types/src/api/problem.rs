@@ -46,6 +46,7 @@ causes! {
     OtherHistory, "other-history", 409, "The node's history lacks a block that the client has seen";
     Corrected, "corrected", 409, "A correction has changed records by calls that the feed does not list";
     ChangedHands, "changed-hands", 409, "An account has passed to or from the member";
+    PaymentIdReused, "payment-id-reused", 409, "The member has used this payment id for other calls";
     NoPostings, "no-postings", 409, "Blocks have postings only from protocol 4 on";
     Pruned, "pruned", 410, "This node does not hold the block";
     TooLarge, "too-large", 413, "The request is past a size limit";
@@ -84,6 +85,9 @@ pub struct Problem {
     /// The node's own condition, when `/v1/status` is refused because of it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub node: Option<Box<NodeStatus>>,
+    /// The place of the call that it is about, from 0, if that is one of an envelope's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub call: Option<u16>,
 }
 
 impl Problem {
@@ -94,7 +98,20 @@ impl Problem {
         let whole = detail.to_string();
         let detail = whole[..whole.floor_char_boundary(500)].to_owned();
         let retry_after = matches!(status, 429 | 503).then_some(1);
-        Self { kind: kind.to_owned(), title: title.to_owned(), status, detail, retry_after, node: None }
+        Self {
+            kind: kind.to_owned(),
+            title: title.to_owned(),
+            status,
+            detail,
+            retry_after,
+            node: None,
+            call: None,
+        }
+    }
+
+    /// The same about one call of an envelope.
+    pub fn of_call(self, index: usize) -> Self {
+        Self { call: index.try_into().ok(), ..self }
     }
 
     /// Whether it has this cause.

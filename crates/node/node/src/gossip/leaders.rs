@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, convert::Infallible, io, iter, sync::Arc};
 use stepwise_consensus::Link;
 use stepwise_pool::{BATCH_COUNT, Recipient};
 use stepwise_producer::Producer;
-use stepwise_types::{PublicKey, Transaction, encode, governance::Message};
+use stepwise_types::{CallList, PublicKey, Transaction, encode, governance::Message, write_calls};
 
 /// The most messages that one blocking call takes from a link.
 const TAKEN_AT_ONCE: usize = 256;
@@ -80,7 +80,7 @@ impl Forwarder {
         loop {
             let waiting = waiting(link).await.filter_map(decode);
             let receive = |owner: &mut Owner| {
-                waiting.for_each(|(peer, Batch(batch)): (_, Transactions)| owner.receive(peer, batch));
+                waiting.for_each(|(peer, Transactions(batch))| owner.receive(peer, batch));
             };
             self.pool.ask(receive).await;
         }
@@ -115,7 +115,7 @@ fn send(owner: &mut Owner, head: &Head, view: u64, leader: PublicKey, link: &Lin
         let batch = queue.outgoing(Recipient { number: view, head: head.hash, can_run });
         let transactions =
             Vec::from_iter(batch.transactions().map(|(label, checked)| (label.0, &***checked)));
-        if !batch.is_empty() && !link.send(leader, encode(&transactions).into()) {
+        if !batch.is_empty() && !link.send(leader, Transactions::encode(&transactions).into()) {
             return queue.take_back(view, batch);
         }
         if !batch.has_more {
@@ -131,7 +131,39 @@ async fn waiting(link: &Link) -> impl Iterator<Item = (PublicKey, impl AsRef<[u8
     iter::once(first).chain(iter::from_fn(move || link.try_recv())).take(TAKEN_AT_ONCE)
 }
 
-type Transactions = Batch<(u64, Transaction), BATCH_COUNT>;
+/// Calls, each with its label. If any is of an envelope, the labels come first, and each envelope is written once.
+struct Transactions(Vec<(u64, Transaction)>);
+
+impl Transactions {
+    /// No list of plain transactions has this length.
+    const WITH_ENVELOPES: u32 = u32::MAX;
+
+    fn encode(calls: &[(u64, &Transaction)]) -> Vec<u8> {
+        if calls.iter().all(|(_, call)| call.part.is_none()) {
+            return encode(&calls);
+        }
+        let mut bytes =
+            encode(&(Self::WITH_ENVELOPES, Vec::from_iter(calls.iter().map(|(label, _)| *label))));
+        write_calls(calls.iter().map(|(_, call)| *call), &mut bytes).expect("memory takes any bytes");
+        bytes
+    }
+}
+
+impl BorshDeserialize for Transactions {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let count = u32::deserialize_reader(reader)?;
+        if count != Self::WITH_ENVELOPES {
+            return Batch::<_, BATCH_COUNT>::read(count, reader).map(|Batch(calls)| Self(calls));
+        }
+        match BorshDeserialize::deserialize_reader(reader)? {
+            (Batch::<u64, BATCH_COUNT>(labels), CallList(calls)) if labels.len() == calls.len() => {
+                Ok(Self(labels.into_iter().zip(calls).collect()))
+            }
+            _ => Err(io::Error::other("each call has one label")),
+        }
+    }
+}
+
 type Governance = Batch<Message, MESSAGE_BATCH>;
 
 /// A list whose length is checked before its elements are read. A few bytes can decode to many.
@@ -139,8 +171,13 @@ struct Batch<T, const MOST: usize>(Vec<T>);
 
 impl<T: BorshDeserialize, const MOST: usize> BorshDeserialize for Batch<T, MOST> {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let count = u32::deserialize_reader(reader)? as usize;
-        if count > MOST {
+        Self::read(u32::deserialize_reader(reader)?, reader)
+    }
+}
+
+impl<T: BorshDeserialize, const MOST: usize> Batch<T, MOST> {
+    fn read(count: u32, reader: &mut impl io::Read) -> io::Result<Self> {
+        if count as usize > MOST {
             return Err(io::Error::other(format!("a batch holds {MOST} at most")));
         }
         (0..count).map(|_| T::deserialize_reader(reader)).collect::<io::Result<_>>().map(Self)
@@ -160,11 +197,23 @@ mod tests {
     }
 
     #[test]
+    fn a_batch_has_an_envelope_once_for_any_of_its_calls() {
+        let (texts, key) =
+            (["a", "b", "c"].map(|it| it.repeat(1000)), stepwise_types::SecretKey::from_seed([1; 32]));
+        let envelope = stepwise_types::Envelope::new(key.public(), None, 9, Default::default(), None, texts);
+        let calls = envelope.unwrap().sign(&Default::default(), &key);
+        let sent = Transactions::encode(&[(7, &calls[0]), (8, &calls[2])]);
+        let Transactions(batch) = borsh::from_slice(&sent).unwrap();
+        assert_eq!(batch, [(7, calls[0].clone()), (8, calls[2].clone())]);
+        assert!(sent.len() < 3300);
+    }
+
+    #[test]
     fn forwarded_batches_are_pinned() {
         let signed = [&[2; 32][..], &3u64.to_le_bytes(), &[4; 16], b"\x02\0\0\0{}", &[5; 64]].concat();
         let sent = [b"\x01\0\0\0\x07\0\0\0\0\0\0\0", &signed[..]].concat();
-        let Batch(batch): Transactions = borsh::from_slice(&sent).unwrap();
-        assert_eq!((batch[0].0, encode(&batch)), (7, sent));
+        let Transactions(batch) = borsh::from_slice(&sent).unwrap();
+        assert_eq!((batch[0].0, Transactions::encode(&[(7, &batch[0].1)])), (7, sent));
 
         let Batch(batch): Governance = borsh::from_slice(b"\x01\0\0\0\x03\x01\0\0\0a").unwrap();
         assert_eq!(batch, [Message::Demand("a".into())]);

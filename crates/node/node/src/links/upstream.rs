@@ -12,7 +12,11 @@ use stepwise_chain::{Epochs, Handover, Request, Response, Source, SourceError};
 use stepwise_consensus::Term;
 use stepwise_host::Host;
 use stepwise_trust::Recovery;
-use stepwise_types::{Hash, Transaction, api::MAX_BATCH, governance::Message};
+use stepwise_types::{
+    Hash, Transaction,
+    api::{MAX_BATCH, SentBytes},
+    governance::Message,
+};
 
 /// How much sooner an upstream node is asked whether it is ready than the one after it.
 const HEAD_START: Duration = Duration::from_millis(250);
@@ -113,13 +117,17 @@ impl Errand<'_> {
 
 /// As many of these as one request holds.
 fn next_request<'a>(transactions: impl Iterator<Item = &'a Transaction>) -> Vec<Transaction> {
-    let mut bytes = 0;
+    let (mut bytes, mut calls, mut size) = (0, 0, SentBytes::default());
     let fits = |it: &&Transaction| {
         let before = bytes;
-        bytes += it.encoded_size();
-        before < REQUEST_BYTES
+        // The node is sent a whole envelope, and takes all its calls.
+        let added = size.of(it);
+        bytes += added;
+        calls +=
+            it.envelope().map_or(1, |whole| if added > whole.encoded_size() { whole.count() } else { 0 });
+        before < REQUEST_BYTES && calls <= MAX_BATCH
     };
-    transactions.take(MAX_BATCH).take_while(fits).cloned().collect()
+    transactions.take_while(fits).cloned().collect()
 }
 
 /// The upstream nodes, and whose turn it is. The turn passes whenever a node fails or refuses.

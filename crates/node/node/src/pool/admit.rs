@@ -11,7 +11,10 @@ use stepwise_engine::{Checked, Copies, Fault, Rejected, Rejection, State};
 use stepwise_host::panics::contain;
 use stepwise_lifecycle::may_be_in_reach;
 use stepwise_pool::Answer;
-use stepwise_types::{Hash, Height, Transaction, api::WaitReason};
+use stepwise_types::{
+    Hash, Height, Transaction,
+    api::{WaitReason, are_sent_together},
+};
 
 pub type Verdicts = Vec<Result<Hash, Refused>>;
 
@@ -75,6 +78,14 @@ impl Owner {
         state: &State,
         checked: Vec<Result<Checked, Rejected>>,
     ) -> Result<Vec<Admission>, Fault> {
+        // A malformed call holds back no other of its envelope. Its signature holds, so a block fails it.
+        let spare = |rejected: Rejected| match rejected.rejection {
+            Rejection::Malformed(_) if has_siblings(&rejected.transaction) => {
+                Ok(Checked::vouched(&self.env.chain_id, *rejected.transaction))
+            }
+            _ => Err(rejected),
+        };
+        let checked = Vec::from_iter(checked.into_iter().map(|it| it.or_else(spare)));
         let calls = Vec::from_iter(checked.iter().flatten().map(|checked| &*checked.call));
         let mut held = match state.holds_any()? {
             true => aside(calls.len(), || state.held(&calls))?,
@@ -84,14 +95,16 @@ impl Owner {
         let (waits, mut accepted) = (self.waits.judge(state, checked.iter().flatten())?, Vec::new());
         let mut parked = self.waits.need_repair(state, &calls)?.into_iter();
         let (void, copies) = (self.chain.void_after(state.header()), state.copies()?);
+        let mut last_signed = None;
         let place = |checked: Result<Checked, Rejected>| {
             let checked = match checked {
                 Ok(checked) => checked,
-                Err(rejected) => return Decided(self.refuse(state, &copies, rejected)),
+                Err(rejected) => return Decided(self.refuse(state, &copies, rejected, &mut last_signed)),
             };
             let (id, expires) = (checked.id(), sure_expiry(&checked));
             let (is_barred, is_new) = (held.next() == Some(true), self.queue.get(&id).is_none());
-            let must_sleep = parked.next() == Some(true) && self.queue.answer(&id).is_none();
+            let must_sleep =
+                (parked.next() == Some(true) || is_barred && is_new) && self.queue.answer(&id).is_none();
             match self.copy_has_run(&copies, id, &checked) {
                 Ok(false) if !state.has_run_lately(&id, &checked) => {}
                 Ok(_) => return Decided(Ok(id)),
@@ -104,7 +117,7 @@ impl Owner {
             if self.asked.open.contains(&id) {
                 return Decided(Err(Refused::Unconfirmed));
             }
-            if is_barred && is_new {
+            if is_barred && is_new && !has_siblings(&checked) {
                 return Decided(Err(Refused::Held));
             }
             let must_ask = self.env.identity.is_none() && !self.queue.has_signature(&checked);
@@ -141,13 +154,18 @@ impl Owner {
             && self.statuses.lock().is_copy(id, &transaction.identity(&self.env.chain_id)))
     }
 
-    /// A repeat of what has run is accepted even after its expiry, or its signer's removal.
+    /// A repeat of what has run is accepted even after its expiry, or its signer's removal. The signature that was
+    /// checked last is kept, so that an envelope's is checked once.
     fn refuse(
         &self,
         state: &State,
         copies: &Copies<'_>,
         Rejected { rejection, transaction }: Rejected,
+        last_signed: &mut Option<(Box<Transaction>, bool)>,
     ) -> Result<Hash, Refused> {
+        if rejection == Rejection::PaymentIdReused {
+            return Err(Refused::Invalid(rejection));
+        }
         if matches!(rejection, Rejection::NotStarted { .. })
             || matches!(rejection, Rejection::TooEarly { .. })
                 && may_be_in_reach(transaction.expires, state.height(), self.env.block_time())
@@ -158,10 +176,16 @@ impl Owner {
         let has_run = self.statuses.lock().has_run(&id);
         let has_run =
             has_run || self.copy_has_run(copies, id, &transaction).map_err(|it| self.life.refuse(it))?;
-        (has_run && transaction.is_signed(&self.env.chain_id))
-            .then_some(id)
-            .ok_or(Refused::Invalid(rejection))
+        if has_run && last_signed.as_ref().is_none_or(|(last, _)| !are_sent_together(last, &transaction)) {
+            let is_signed = transaction.is_signed(&self.env.chain_id);
+            *last_signed = Some((transaction, is_signed));
+        }
+        (has_run && matches!(last_signed, Some((_, true)))).then_some(id).ok_or(Refused::Invalid(rejection))
     }
+}
+
+fn has_siblings(transaction: &Transaction) -> bool {
+    transaction.envelope().is_some_and(|envelope| envelope.count() > 1)
 }
 
 fn verdict(id: Hash, answer: Answer) -> Result<Hash, Refused> {

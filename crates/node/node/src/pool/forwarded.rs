@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use stepwise_engine::Rejection;
 use stepwise_pool::Label;
-use stepwise_types::{PublicKey, Transaction};
+use stepwise_types::{PublicKey, Transaction, api::SentBytes};
 
 /// A batch is checked at this count or size, and before a proposal.
 const BATCH_COUNT: usize = 4096;
@@ -20,7 +20,8 @@ pub type Origin = (PublicKey, Label);
 /// Peers' transactions that wait to be checked, and the peers whose transactions are being ignored.
 #[derive(Default)]
 pub struct Forwarded {
-    unchecked: VecDeque<(Origin, Transaction)>,
+    /// Each with its bytes.
+    unchecked: VecDeque<(Origin, Transaction, usize)>,
     bytes: usize,
     /// Peers that forwarded a bad signature. It spoils a batch, and an honest peer checks first.
     forgers: BTreeSet<PublicKey>,
@@ -32,9 +33,11 @@ impl Forwarded {
     }
 
     pub fn add(&mut self, peer: PublicKey, batch: Vec<(u64, Transaction)>) {
+        let mut size = SentBytes::default();
         for (label, transaction) in batch {
-            self.bytes += transaction.encoded_size();
-            self.unchecked.push_back(((peer, Label(label)), transaction));
+            let bytes = size.of(&transaction);
+            self.bytes += bytes;
+            self.unchecked.push_back(((peer, Label(label)), transaction, bytes));
         }
     }
 
@@ -47,9 +50,12 @@ impl Forwarded {
     }
 
     pub fn next_batch(&mut self) -> Vec<(Origin, Transaction)> {
-        let batch = Vec::from_iter(self.unchecked.drain(..self.unchecked.len().min(BATCH_COUNT)));
-        self.bytes -= batch.iter().map(|(_, transaction)| transaction.encoded_size()).sum::<usize>();
-        batch
+        let batch = self.unchecked.drain(..self.unchecked.len().min(BATCH_COUNT));
+        let take = |(origin, transaction, bytes)| {
+            self.bytes -= bytes;
+            (origin, transaction)
+        };
+        batch.map(take).collect()
     }
 
     pub fn trusts(&self, peer: &PublicKey) -> bool {

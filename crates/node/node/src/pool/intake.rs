@@ -4,7 +4,7 @@ use super::admit::{Admission, Verdicts};
 use crate::health::{Refused, Unavailable};
 use std::sync::Arc;
 use stepwise_engine::Checked;
-use stepwise_types::Transaction;
+use stepwise_types::{Transaction, api::SentBytes};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 /// The size of the requests that may wait for an answer. Those with a large transaction may take as much again.
@@ -81,7 +81,7 @@ impl Intake {
     }
 
     fn enqueue(&self, transactions: Vec<Transaction>) -> Option<oneshot::Receiver<Verdicts>> {
-        let bytes = transactions.iter().map(Transaction::encoded_size).sum::<usize>().min(WAITING_BYTES);
+        let bytes = SentBytes::of_all(&transactions).min(WAITING_BYTES);
         let room = &self.rooms[usize::from(transactions.iter().any(|it| it.encoded_size() > SMALL_BYTES))];
         let _room = room.clone().try_acquire_many_owned(bytes as u32).ok()?;
         let (answer, verdicts) = oneshot::channel();

@@ -23,7 +23,7 @@ use std::{
 };
 use stepwise_host::panics::Panicked;
 use stepwise_pool::Queue;
-use stepwise_types::Transaction;
+use stepwise_types::{Transaction, api::are_sent_together};
 
 /// The requests that are checked together.
 const BATCH_REQUESTS: usize = 2048;
@@ -116,7 +116,7 @@ impl Keeper {
         let counts = Vec::from_iter(batch.iter().map(|submission| submission.transactions.len()));
         let lists =
             Vec::from_iter(batch.iter_mut().map(|submission| mem::take(&mut submission.transactions)));
-        let (mut transactions, mut admissions) = (lists.into_iter().flatten(), VecDeque::new());
+        let (mut transactions, mut admissions) = (lists.into_iter().flatten().peekable(), VecDeque::new());
         let mut open = Vec::new();
         for (submission, count) in batch.into_iter().zip(counts) {
             while admissions.len() < count {
@@ -124,7 +124,13 @@ impl Keeper {
                 if self.pool.gauges().is_backlogged {
                     self.jobs.between_blocks(self.env.short_patience()).await;
                 }
-                let slice = Vec::from_iter(transactions.by_ref().take(CHECKED_AT_ONCE));
+                let mut slice = Vec::from_iter(transactions.by_ref().take(CHECKED_AT_ONCE));
+                // An envelope is not cut, so that its signature is checked once.
+                while let Some(next) =
+                    transactions.next_if(|next| are_sent_together(&slice[slice.len() - 1], next))
+                {
+                    slice.push(next);
+                }
                 let length = slice.len();
                 let admitted =
                     self.pool.ask(|owner| owner.admit(slice)).await.unwrap_or_else(|| Err(Panicked.into()));

@@ -4,11 +4,14 @@ use super::{asked::Asked, forwarded::Forwarded, messages::Messages, statuses::St
 use crate::{
     blocks::Heads, chain::Chain, clock::Clock, env::Env, life::Life, priority::aside, voting::Voting,
 };
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashSet},
+    sync::Arc,
+};
 use stepwise_engine::{Checked, Fault, Migration, State};
 use stepwise_pool::{BlockSize, Queue, Volume};
 use stepwise_types::{
-    Receipt,
+    Hash, Receipt,
     api::{MemberQueue, PoolStatus, PoolTotals, SHOWN_MEMBERS},
 };
 use tokio::sync::Notify;
@@ -81,12 +84,18 @@ impl Owner {
         self.messages.finalized(&state);
         // The next block meets any fault itself.
         let _ = self.set_aside_blocked(&state);
-        let copy_ran = |it: &Checked| state.may_have_copy(it) && state.has_run(&it.id(), it);
+        let recorded = HashSet::<_>::from_iter(state.payment_keys());
+        let is_recorded = |it: &Checked| it.payment_key().is_some_and(|key| recorded.contains(key));
+        let copy_ran = |it: &Checked| {
+            (is_recorded(it) || it.payment_key().is_none() && state.may_have_copy(it))
+                && state.has_run(&it.id(), it)
+        };
         let mut gone = self.queue.finalized(state.height(), receipts, volume, copy_ran);
+        let answered = self.answer_from_records(&state, receipts, gone.iter().filter(|it| is_recorded(it)));
         // The state has forgotten what ran in its last possible block.
         let named = receipts.iter().chain(state.receipts_by_identity().iter());
         let last_chance = named.filter(|receipt| receipt.expires == state.height());
-        let just_ran = BTreeSet::from_iter(last_chance.map(|receipt| receipt.id));
+        let just_ran = BTreeSet::from_iter(last_chance.map(|receipt| receipt.id).chain(answered));
         let expired = gone.iter().filter(|it| {
             it.expires <= state.height()
                 && !just_ran.contains(&it.identity(state.chain_id()))
@@ -104,6 +113,27 @@ impl Owner {
         statuses.settled(&gone, &expired);
         drop(statuses);
         self.follow(state);
+    }
+
+    /// Gives those calls with a payment id that a block has not run the outcome of their record, if it has one: that of
+    /// a repeat, or the failure of a reused id. It gives their ids, and those that it could not look up.
+    fn answer_from_records<'a>(
+        &self,
+        state: &State,
+        receipts: &[Receipt],
+        gone: impl Iterator<Item = &'a Arc<Checked>>,
+    ) -> Vec<Hash> {
+        let mut gone = gone.peekable();
+        let ran = gone.peek().map(|_| receipts.iter().map(|receipt| &receipt.id));
+        let ran = HashSet::<_>::from_iter(ran.into_iter().flatten());
+        let answer = |checked: &Arc<Checked>| {
+            if let Ok(ending) = state.copies().and_then(|copies| copies.ran(checked)) {
+                let (height, outcome) = ending?;
+                self.statuses.lock().copy_ran(checked.id(), height, outcome);
+            }
+            Some(checked.id())
+        };
+        gone.filter(|it| !ran.contains(&it.id())).filter_map(answer).collect()
     }
 
     /// What a removed member or a revoked key has signed would stay at the front, and keep all behind it out of blocks.

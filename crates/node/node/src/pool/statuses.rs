@@ -20,9 +20,13 @@ pub enum Progress {
 }
 
 /// The height from which a transaction without a filed outcome has expired. A long-lived one may have run before any
-/// block that a jump reads, so only the pool's owner can tell.
+/// block that a jump reads, and one with a payment id in a repeat. So only the pool's owner can tell for those.
 pub fn sure_expiry(transaction: &Transaction) -> Height {
-    transaction.starts.map_or(transaction.expires, |_| Height::MAX)
+    if transaction.starts.is_some() || transaction.payment_key().is_some() {
+        Height::MAX
+    } else {
+        transaction.expires
+    }
 }
 
 pub struct Statuses {

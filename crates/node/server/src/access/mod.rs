@@ -75,7 +75,13 @@ pub fn audience(method: &Method, route: &str) -> Audience {
         | ("POST", "/v1/tip" | "/v1/seals") => Audience::Members,
         // These narrow their answers to the member.
         ("GET", "/v1/feed" | "/v1/statement" | "/v1/balance" | "/v1/payments")
-        | ("GET", "/v1/transactions/{id}" | "/v1/blocks/{height}/results" | "/v1/members/{id}")
+        | (
+            "GET",
+            "/v1/transactions/{id}"
+            | "/v1/blocks/{height}/results"
+            | "/v1/members/{id}"
+            | "/v1/payment-ids/{id}",
+        )
         | (
             "POST",
             "/v1/transactions" | "/v1/check" | "/v1/outcome" | "/v1/query" | "/v1/proof" | "/v1/keys",

@@ -1,22 +1,16 @@
-//! Members' routes: send transactions, follow them, and read state.
+//! Members' routes: check transactions, follow them, and read state.
 
 use super::Shared;
 use crate::{
     App,
-    access::{Viewer, public_problem},
+    access::Viewer,
     earlier::At,
     extract::{self, MinHeight, NEXT_BLOCK_WAIT, Parameters, Segment, Wait, Waiting},
-    lanes,
     openapi::Query,
     refusal::Refusal,
     views,
 };
-use axum::{
-    Extension, Json,
-    extract::State,
-    http::{StatusCode, header},
-    response::{AppendHeaders, IntoResponse, Response},
-};
+use axum::{Extension, Json, extract::State, http::StatusCode};
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -24,115 +18,12 @@ use std::ops::RangeInclusive;
 use stepwise_node::Refused;
 use stepwise_types::{
     Hash, Height, Transaction,
-    api::{Accepted, Answer, Cause, Fate, Problem, Submitted, TransactionStatus, Unsigned, WaitReason},
-    limits::MAX_CALL_BYTES,
+    api::{Answer, Cause, Fate, Problem, Submission, TransactionStatus, Unsigned, WaitReason},
 };
-
-/// The least that a submission counts as, since the node also bounds the number of those that wait.
-const REQUEST_BYTES: usize = 3 << 10;
-
-/// The two forms of a submission, for the document.
-#[derive(Deserialize, utoipa::ToSchema)]
-#[serde(untagged)]
-#[expect(dead_code, reason = "handlers read the two forms separately, for better errors")]
-enum Submission {
-    One(Transaction),
-    Many(Vec<Transaction>),
-}
-
-/// The answer, in the form of the submission.
-#[derive(serde::Serialize, utoipa::ToSchema)]
-#[serde(untagged)]
-enum Submissions {
-    One(Accepted),
-    Many(Vec<Submitted>),
-}
-
-/// Send one transaction or an array of them
-///
-/// Sending the same transaction again, to any node, is safe. An array is answered with an id or a
-/// problem for each element, in order.
-#[utoipa::path(post, path = "/v1/transactions", request_body = Submission,
-    responses((status = 202, description = "Taken, now or earlier", body = Submissions)))]
-pub async fn submit(
-    State(app): Shared,
-    Extension(viewer): Extension<Viewer>,
-    body: Bytes,
-) -> Result<Response, Refusal> {
-    if !body.trim_ascii_start().starts_with(b"[") {
-        let transaction = parse(&app, body, extract::transaction).await?;
-        let id = submit_all(&app, viewer, vec![Ok(transaction)]).await.remove(0)?;
-        return Ok((StatusCode::ACCEPTED, Json(Submissions::One(Accepted { id }))).into_response());
-    }
-    app.node.serving()?;
-    let elements = parse(&app, body, extract::transactions).await?;
-    let _room = app.array_elements.take(elements.len()).ok_or_else(|| lanes::busy("array elements"))?;
-    let results = submit_all(&app, viewer, elements).await;
-    let retry_after = results.iter().filter_map(|result| result.as_ref().err()?.retry_after).max();
-    let answers = results
-        .into_iter()
-        .map(|it| it.map_or_else(Submitted::Refused, |id| Submitted::Accepted(Accepted { id })));
-    let headers = AppendHeaders(retry_after.map(|seconds| (header::RETRY_AFTER, seconds)));
-    Ok((StatusCode::ACCEPTED, headers, Json(Submissions::Many(answers.collect()))).into_response())
-}
-
-/// Reads a body, on another thread if that could stall the one that serves.
-async fn parse<T: Send + 'static>(
-    app: &App,
-    body: Bytes,
-    read: fn(&[u8]) -> Result<T, Problem>,
-) -> Result<T, Refusal> {
-    Ok(if body.len() <= MAX_CALL_BYTES {
-        read(&body)
-    } else {
-        app.parsing.blocking(move || read(&body)).await?
-    }?)
-}
-
-/// Gives one result for each element, in order.
-async fn submit_all(
-    app: &App,
-    viewer: Viewer,
-    elements: Vec<Result<Transaction, Problem>>,
-) -> Vec<Result<Hash, Problem>> {
-    let mut transactions = Vec::new();
-    let mut take = |transaction: Transaction| {
-        viewer.acts_for(&transaction.signer)?;
-        if let Some(member) = viewer.member() {
-            app.sent.note(&member, &transaction.id(&app.node.chain_id()));
-        }
-        transactions.push(transaction);
-        Ok(())
-    };
-    let slots: Vec<_> = elements.into_iter().map(|element| element.and_then(&mut take)).collect();
-    let mut verdicts = hand_in(app, viewer, transactions).await.into_iter();
-    let mut next = || verdicts.next().expect("one for each").map_err(|refused| Refusal::from(refused).0);
-    let answers = Vec::from_iter(slots.into_iter().map(|slot| slot.and_then(|()| next())));
-    app.payments.note(&answers);
-    match viewer {
-        Viewer::Operator => answers,
-        _ => answers.into_iter().map(|answer| answer.map_err(public_problem)).collect(),
-    }
-}
-
-/// Gives transactions to the pool. A member's take room until they are judged, even if it hangs up.
-async fn hand_in(app: &App, viewer: Viewer, transactions: Vec<Transaction>) -> Vec<Result<Hash, Refused>> {
-    if viewer == Viewer::Operator {
-        return app.node.submit(transactions).await;
-    }
-    let (node, count) = (app.node.clone(), transactions.len());
-    let bytes = transactions.iter().map(Transaction::encoded_size).sum::<usize>().max(REQUEST_BYTES);
-    let Some(room) = app.intake.take(bytes) else { return vec![Err(Refused::Full); count] };
-    let verdicts = tokio::spawn(async move {
-        let _room = room;
-        node.submit(transactions).await
-    });
-    verdicts.await.unwrap_or_else(|_| vec![Err(Refused::Unconfirmed); count])
-}
 
 /// Check a transaction before its signature leaves the sender
 ///
-/// It refuses what sending would, apart from the signature and the room. Nothing is taken.
+/// It refuses what sending would, apart from the signature and the room, and an envelope with any malformed call. Nothing is taken.
 #[utoipa::path(post, path = "/v1/check", params(Freshness), request_body = Unsigned,
     responses((status = 204, description = "Nothing is wrong with it at this height")))]
 pub async fn check(
@@ -141,11 +32,17 @@ pub async fn check(
     Parameters(freshness): Parameters<Freshness>,
     body: Bytes,
 ) -> Result<StatusCode, Refusal> {
-    let transaction = extract::json::<Unsigned>(&body)?.with_blanks();
-    viewer.acts_for(&transaction.signer)?;
+    let calls = extract::json::<Unsigned>(&body)?.with_blanks().into_calls()?;
+    viewer.acts_for(&calls[0].signer)?;
     let state = freshness.reach(&app).await?;
-    let flaw = app.queries.read(&app.node, move || state.flaw_before_signing(&transaction)).await?;
-    flaw.map_or(Ok(StatusCode::NO_CONTENT), |rejection| Err(Refused::Invalid(rejection).into()))
+    let has_calls = calls[0].part.is_some();
+    let Some((index, rejection)) =
+        app.queries.read(&app.node, move || state.flaw_before_signing(&calls)).await?
+    else {
+        return Ok(StatusCode::NO_CONTENT);
+    };
+    let Refusal(problem) = Refused::Invalid(rejection).into();
+    Err(if has_calls && problem.is(Cause::BadCall) { problem.of_call(index) } else { problem }.into())
 }
 
 /// Ask what became of a transaction
@@ -178,23 +75,27 @@ pub async fn transaction(
 ///
 /// Any node knows a long-lived transaction's outcome until as long after its expiry as its life lasted.
 /// Nothing is taken.
-#[utoipa::path(post, path = "/v1/outcome", params(MinHeight), request_body = Transaction,
+#[utoipa::path(post, path = "/v1/outcome", params(MinHeight, Place), request_body = Submission,
     responses((status = 200, description = "Its status", body = TransactionStatus)))]
 pub async fn outcome(
     State(app): Shared,
     Extension(viewer): Extension<Viewer>,
     Parameters(MinHeight { min_height }): Parameters<MinHeight>,
+    Parameters(Place { call }): Parameters<Place>,
     body: Bytes,
 ) -> Result<Json<TransactionStatus>, Refusal> {
-    let (transaction, state) =
-        (extract::transaction(&body)?, Freshness { min_height, wait: None }.reach(&app).await?);
+    let calls = extract::transaction(&body)?;
+    let transaction = call.or((calls.len() == 1).then_some(0)).and_then(|index| calls.into_iter().nth(index));
+    let transaction =
+        transaction.ok_or_else(|| extract::malformed("name one of its calls, from 0, as ?call="))?;
+    let state = Freshness { min_height, wait: None }.reach(&app).await?;
     viewer.acts_for(&transaction.signer)?;
     if i64::try_from(transaction.expires.max(transaction.starts.unwrap_or(0))).is_err() {
         return Err(extract::malformed("a height may be 2^63-1 at most").into());
     }
     let (chain_id, short) = (state.chain_id(), Transaction { starts: None, ..transaction.clone() });
     let (id, identity) = (transaction.id(chain_id), transaction.identity(chain_id));
-    let may_have_short_copy = !transaction.names_start(chain_id);
+    let may_have_short_copy = !transaction.names_start(chain_id) && transaction.payment_key().is_none();
     // One of another chain, or a copy that was changed, has another id here. That would seem to have expired.
     let look =
         move || transaction.is_signed(state.chain_id()).then(|| state.ending_of(&transaction)).transpose();
@@ -211,6 +112,13 @@ pub async fn outcome(
             Ok(Json(short.ok().filter(|it| it.height.is_some()).map_or(own, Ok)?))
         }
     }
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Place {
+    /// The call's place in its envelope, from 0, if there are several.
+    call: Option<usize>,
 }
 
 /// What the node's blocks show of a transaction whose `life` is over. It is `unknown` if one is missing.

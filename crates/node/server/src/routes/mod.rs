@@ -7,9 +7,11 @@ mod governance;
 mod health;
 mod ledger;
 mod members;
+mod payment_ids;
 mod proofs;
 mod recovery;
 mod statements;
+mod submit;
 mod tip;
 
 pub use feed::Cache as FeedCache;
@@ -34,7 +36,7 @@ use bytes::Bytes;
 use std::{num::NonZeroU32, sync::Arc};
 use stepwise_types::{
     api::{Cause, MAX_BODY_BYTES, MAX_RECOVERY_BYTES, Problem},
-    limits::{MAX_CALL_BYTES, MAX_CODE_BYTES},
+    limits::{MAX_CALL_BYTES, MAX_CODE_BYTES, MAX_ENVELOPE_BYTES},
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -44,6 +46,8 @@ type Routes = OpenApiRouter<Arc<App>>;
 const SUBMITTING: Limits =
     Limits { requests: 8192, body_bytes: MAX_BODY_BYTES, memory_bytes: 64 << 20, reserved: false };
 const QUERYING: Limits = Limits { body_bytes: MAX_CALL_BYTES, ..SUBMITTING };
+/// An envelope whose every byte is escaped fits.
+const CHECKING: Limits = Limits { body_bytes: 6 * MAX_ENVELOPE_BYTES + 4096, ..SUBMITTING };
 /// These mostly wait, at no cost but their connection.
 const FOLLOWING: Limits =
     Limits { requests: 16_384, body_bytes: 0, memory_bytes: 128 << 20, reserved: false };
@@ -73,7 +77,12 @@ fn routes(requests_per_second: NonZeroU32, lanes: &mut Lanes) -> Routes {
         lanes.add(Lane::new(limits, requests_per_second), &routes.get_openapi().paths);
         routes
     };
-    let following = vec![routes!(ledger::transaction), routes!(blocks::block), routes!(blocks::results)];
+    let following = vec![
+        routes!(ledger::transaction),
+        routes!(payment_ids::payment_id),
+        routes!(blocks::block),
+        routes!(blocks::results),
+    ];
     let watching = vec![
         routes!(health::status),
         routes!(health::node),
@@ -88,8 +97,9 @@ fn routes(requests_per_second: NonZeroU32, lanes: &mut Lanes) -> Routes {
         routes!(dashboard::briefing),
     ];
     Routes::with_openapi(openapi::start())
-        .merge(lane(SUBMITTING, vec![routes!(ledger::submit)]))
-        .merge(lane(QUERYING, vec![routes!(ledger::query), routes!(ledger::check), routes!(ledger::outcome)]))
+        .merge(lane(SUBMITTING, vec![routes!(submit::submit)]))
+        .merge(lane(QUERYING, vec![routes!(ledger::query)]))
+        .merge(lane(CHECKING, vec![routes!(ledger::check), routes!(ledger::outcome)]))
         .merge(lane(PROVING, vec![routes!(proofs::proof), routes!(blocks::seals)]))
         .merge(lane(FOLLOWING, following))
         .merge(lane(FEEDING, vec![routes!(feed::feed)]))

@@ -61,6 +61,8 @@ pub struct Judge {
     items: BTreeSet<Item>,
     currencies: BTreeSet<Name>,
     parked: Parked,
+    /// The calls that were signed under a payment id that had run.
+    barred: BTreeSet<stepwise_types::Hash>,
     /// The accounts that each block's calls of a correction wrote.
     corrected: BTreeMap<Height, Vec<Name>>,
     taken: postings::Taken,
@@ -101,6 +103,7 @@ impl Judge {
             items: BTreeSet::new(),
             currencies: BTreeSet::new(),
             parked: Parked::default(),
+            barred: BTreeSet::new(),
             corrected: BTreeMap::new(),
             taken: Default::default(),
             budget: Budget::default(),
@@ -125,6 +128,8 @@ impl Judge {
         match event {
             Event::Start(_) => report.fail(Check::Coverage, "the record starts twice"),
             Event::Signed { transaction, .. } => self.touch(&transaction),
+            Event::Enveloped { .. } => report.fail(Check::Coverage, "an envelope was not read call by call"),
+            Event::Barred { ids } => self.barred.extend(ids),
             Event::Read { request, .. } => self.items.extend(Item::parse(&request, names)),
             Event::Submitted { .. } | Event::Status { .. } | Event::Replayed { .. } | Event::Checksum(_) => {}
             Event::Block { at, node, floor, height, answer } => match answer {

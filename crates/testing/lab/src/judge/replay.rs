@@ -120,7 +120,7 @@ impl Judge {
     }
 
     fn follow(&mut self, event: Event, Traffic { writes, reads }: &mut Traffic) {
-        let Self { start, names, books, report, .. } = self;
+        let Self { start, names, books, barred, report, .. } = self;
         match event {
             Event::Signed { due, transaction } => writes.add(&start.chain_id, &transaction, Some(due), names),
             Event::Submitted { at, node, ids, answer } => {
@@ -131,6 +131,11 @@ impl Judge {
             }
             Event::Status { node, floor, id, answer, .. } => writes.status(node, floor, id, answer, report),
             Event::Order { header, results, foreign, postings, .. } => {
+                for (id, _) in results.iter().filter(|(id, _)| barred.contains(id)) {
+                    let detail =
+                        format!("call {id} ran in block {}, though its payment id had run", header.height);
+                    report.fail(Check::Finality, detail);
+                }
                 foreign.iter().for_each(|transaction| writes.add(&start.chain_id, transaction, None, names));
                 writes.order(&header, results, postings, report);
             }

@@ -9,7 +9,7 @@ use std::{
 use stepwise_client::Error;
 use stepwise_types::{
     Hash,
-    api::{Cause, Fate},
+    api::{Cause, Fate, TransactionStatus},
 };
 
 /// How long a read is retried.
@@ -55,7 +55,13 @@ pub async fn read(session: Arc<Session>, request: String) {
 pub async fn status(session: &Session, node: usize, id: Hash) {
     let target = &session.nodes[node];
     let floor = target.floor.load(Relaxed);
-    let answer = match target.client().transaction(&id, Duration::ZERO).await {
+    let answer = word_on(target.client().transaction(&id, Duration::ZERO).await);
+    session.recorder.add(Event::Status { at: session.now(), node, floor, id, answer });
+}
+
+/// A node's answer about a transaction, as the record has it.
+pub fn word_on(answer: Result<TransactionStatus, Error>) -> Answer<Status> {
+    match answer {
         Ok(status) => match (status.status, status.height) {
             (Fate::Succeeded, Some(height)) => Answer::Given(Status::Succeeded(height)),
             (Fate::Failed, Some(height)) => Answer::Given(Status::Failed(height)),
@@ -64,6 +70,5 @@ pub async fn status(session: &Session, node: usize, id: Hash) {
             (Fate::Pending | Fate::Unknown, _) => Answer::Given(Status::Open),
         },
         Err(error) => failure(&error),
-    };
-    session.recorder.add(Event::Status { at: session.now(), node, floor, id, answer });
+    }
 }

@@ -12,7 +12,7 @@ use std::{
 use stepwise_client::Error;
 use stepwise_types::{
     Hash,
-    api::{Cause, MAX_BODY_BYTES},
+    api::{Cause, MAX_BODY_BYTES, SentBytes},
 };
 
 /// The calls in one request, in bytes. Escaping can at most double them.
@@ -106,10 +106,15 @@ pub fn resend_orphans(session: &Session) {
 pub async fn rescue(session: Arc<Session>) {
     let oldest = || {
         let (mut stranded, mut batch, mut bytes) = (session.stranded.lock(), Vec::new(), 0);
+        let mut size = SentBytes::default();
         while bytes < BATCH_BYTES
             && let Some((_, signed)) = stranded.pop_first()
         {
-            bytes += signed.transaction.call.len();
+            bytes += signed
+                .transaction
+                .part
+                .as_ref()
+                .map_or(signed.transaction.call.len(), |_| size.of(&signed.transaction));
             batch.push(signed);
         }
         Some(batch).filter(|batch| !batch.is_empty())

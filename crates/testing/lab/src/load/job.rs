@@ -1,6 +1,6 @@
 //! A whole run of `stepwise load`, from finding its starting balances to its report.
 
-use super::{ABSENCE_PATIENCE, Load, Setup, Step, Traffic, payday::with_payday, script, source};
+use super::{ABSENCE_PATIENCE, Load, Packing, Setup, Step, Traffic, payday::with_payday, script, source};
 use crate::{
     MAX_RATE, blocking,
     network::Devnet,
@@ -61,6 +61,9 @@ pub struct Job {
     /// Double the traffic for this long, from a few seconds after the first migration has finished
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, conflicts_with_all = ["until_finished", "script"])]
     pub payday: Option<Duration>,
+    /// The form of the calls.
+    #[command(flatten)]
+    pub packing: Packing,
     /// Seeds the traffic [default: random]
     #[arg(long, value_name = "S", default_value_t = rand::random(), hide_default_value = true)]
     pub seed: u64,
@@ -121,6 +124,7 @@ impl Job {
             () = &mut stop => anyhow::bail!("interrupted"),
         };
         down.into_iter().for_each(|node| load.session.recorder.add(Event::Down { node }));
+        load.session.packing.get_or_init(|| self.packing);
         if self.own_rules {
             load.session.recorder.add(Event::OwnRules);
         }

@@ -2,6 +2,7 @@
 
 mod ask;
 mod deliver;
+mod envelopes;
 mod job;
 mod parked;
 mod payday;
@@ -15,6 +16,7 @@ mod traffic;
 mod verdict;
 mod watch;
 
+pub use envelopes::Packing;
 pub use job::Job;
 pub use progress::ProgressLine;
 pub use session::Tip;
@@ -31,7 +33,6 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::join_all;
 use session::Session;
 use std::{
-    collections::HashMap,
     fs::File,
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -101,7 +102,6 @@ pub struct Setup {
 /// A run under way. It watches the chain from the start, and sends what it is given to play.
 pub struct Load {
     session: Arc<Session>,
-    keys: Arc<HashMap<PublicKey, SecretKey>>,
     opening: State,
     first_height: Height,
     record: PathBuf,
@@ -138,8 +138,8 @@ impl Load {
             session.recorder.add(Event::OwnLedger(typical.funds));
         }
 
+        session.keys.get_or_init(|| setup.keys.into_iter().map(|key| (key.public(), key)).collect());
         let mut load = Self {
-            keys: Arc::new(setup.keys.into_iter().map(|key| (key.public(), key)).collect()),
             opening: setup.opening,
             first_height,
             record: setup.record,
@@ -160,8 +160,8 @@ impl Load {
 
     /// Sends `steps` on their schedule, beside any others, until they end or the run does.
     pub fn play(&self, steps: impl Iterator<Item = Step> + Send + 'static) -> JoinHandle<Result<()>> {
-        let (session, keys) = (self.session.clone(), self.keys.clone());
-        self.session.players.spawn_blocking(move || send::play(&session, &keys, steps))
+        let session = self.session.clone();
+        self.session.players.spawn_blocking(move || send::play(&session, steps))
     }
 
     /// Moves to each validator that replaces one of the run's nodes, which must be the devnet's, in its order.

@@ -1,17 +1,18 @@
 //! What the tasks of one load run share.
 
+use super::Packing;
 use crate::record::{Answer, Micros, Recorder, longest_rest};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 use stepwise_client::{Client, Error};
-use stepwise_types::{Hash, Header, Height, Params, Transaction, Void, api::Cause};
+use stepwise_types::{Hash, Header, Height, Params, PublicKey, SecretKey, Transaction, Void, api::Cause};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio_util::task::TaskTracker;
 
@@ -26,6 +27,10 @@ pub struct Session {
     pub void: Option<Void>,
     pub nodes: Vec<Target>,
     pub recorder: Recorder,
+    /// The keys that may be asked to sign.
+    pub keys: OnceLock<HashMap<PublicKey, SecretKey>>,
+    /// Set before anything is sent, if at all.
+    pub packing: OnceLock<Packing>,
     /// Transactions that are neither final nor expired.
     pub open: Mutex<HashMap<Hash, Open>>,
     /// Those that wait for any node to serve, oldest first.
@@ -107,7 +112,7 @@ impl Target {
 
 pub struct Signed {
     pub id: Hash,
-    /// When the schedule wanted it sent.
+    /// When the schedule wanted it sent, or the first call of its envelope.
     pub due: Micros,
     pub transaction: Transaction,
     /// How often a node has refused it.
@@ -151,6 +156,8 @@ impl Session {
             void,
             nodes: clients.iter().map(target).collect(),
             recorder,
+            keys: OnceLock::new(),
+            packing: OnceLock::new(),
             open: Mutex::default(),
             stranded: Mutex::default(),
             stranding: Notify::new(),

@@ -1,7 +1,7 @@
 //! Follows the chain: every node's headers, and each block's order from one of them.
 
 use super::{
-    REQUEST_TIMEOUT, ask, deliver, parked,
+    REQUEST_TIMEOUT, ask, deliver, envelopes, parked,
     session::{Session, Signed, Tip, failure},
     source,
 };
@@ -22,7 +22,9 @@ use stepwise_client::{Client, Error};
 use stepwise_timekeeper::Standing;
 use stepwise_types::{
     Hash, Header, Height, Phase,
-    api::{BlockResults, CallOrigin, Cause, Condition, Cursor, FeedRequest, Issuer, Stage},
+    api::{
+        BlockResults, CallOrigin, Cause, Condition, Cursor, FeedRequest, Issuer, Stage, are_sent_together,
+    },
     correction::Correcting,
     quorum,
 };
@@ -245,7 +247,17 @@ async fn record_block(
         results.into_iter().map(|result| (result.id, result.coded_error.or(result.error))).collect();
     session.recorder.add(Event::Order { node, header: Box::new(header), results, foreign, postings });
     if !ours.is_empty() {
-        session.requests.spawn(probe(session.clone(), ours[rand::random_range(0..ours.len())].clone()));
+        let drawn = &ours[rand::random_range(0..ours.len())];
+        session.requests.spawn(probe(session.clone(), drawn.clone()));
+        let siblings =
+            || ours.iter().filter(|it| are_sent_together(&it.transaction, &drawn.transaction)).count();
+        if drawn
+            .transaction
+            .envelope()
+            .is_some_and(|it| it.payment_id().is_some() && siblings() == it.count())
+        {
+            session.requests.spawn(envelopes::probe(session.clone(), drawn.clone(), height));
+        }
     }
     Ok(())
 }

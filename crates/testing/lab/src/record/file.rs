@@ -106,7 +106,21 @@ pub fn read(path: &Path) -> Result<(Start, impl Iterator<Item = Result<Event>> +
             }
         }))
     });
-    Ok((*start, events))
+    Ok((*start, events.flat_map(one_by_one)))
+}
+
+/// An event, or each call of an envelope as an event of its own.
+fn one_by_one(event: Result<Event>) -> impl Iterator<Item = Result<Event>> {
+    let (single, dues, calls) = match event {
+        Ok(Event::Enveloped { dues, envelope }) => match envelope.into_calls() {
+            Ok(calls) if calls.len() == dues.len() => (None, dues, calls),
+            _ => (Some(Ok(Event::Flaw("an envelope is malformed".to_owned()))), Vec::new(), Vec::new()),
+        },
+        event => (Some(event), Vec::new(), Vec::new()),
+    };
+    single
+        .into_iter()
+        .chain(iter::zip(dues, calls).map(|(due, transaction)| Ok(Event::Signed { due, transaction })))
 }
 
 struct Line {

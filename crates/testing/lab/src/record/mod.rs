@@ -14,6 +14,7 @@ use std::time::Duration;
 use stepwise_timekeeper::Standing;
 use stepwise_types::{
     Hash, Header, Height, Params, Transaction,
+    api::Submission,
     governance::{Decision, Upgrade},
     postings::Postings,
 };
@@ -43,6 +44,10 @@ pub enum Event {
     Start(Box<Start>),
     /// A transaction of ours, and when the schedule wanted it sent.
     Signed { due: Micros, transaction: Transaction },
+    /// An envelope of ours, and when the schedule wanted each call sent. A reader gets each call as `Signed`.
+    Enveloped { dues: Vec<Micros>, envelope: Box<Submission<'static>> },
+    /// Calls that we signed under a payment id that had run. No block may have one.
+    Barred { ids: Vec<Hash> },
     /// One attempt to submit these transactions.
     Submitted { at: Micros, node: usize, ids: Vec<Hash>, answer: Answer<()> },
     /// One attempt at a read. Attempts at the same read share a `number`.
@@ -57,6 +62,7 @@ pub enum Event {
         node: usize,
         header: Box<Header>,
         results: Vec<(Hash, Option<String>)>,
+        #[serde(with = "whole_envelopes")]
         foreign: Vec<Transaction>,
         #[serde(default, skip_serializing_if = "Postings::is_empty")]
         postings: Postings,
@@ -116,6 +122,24 @@ pub enum Event {
     /// No line, but the reader's word that the file is not as it was written.
     #[serde(skip)]
     Flaw(String),
+}
+
+/// Writes each envelope among some calls once. A reader gets all its calls, also those that run in other blocks.
+mod whole_envelopes {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+    use std::{collections::HashSet, sync::Arc};
+    use stepwise_types::{Transaction, api::Submission};
+
+    pub fn serialize<S: Serializer>(calls: &[Transaction], serializer: S) -> Result<S::Ok, S::Error> {
+        let mut written = HashSet::new();
+        let is_new = |call: &&Transaction| call.envelope().is_none_or(|it| written.insert(Arc::as_ptr(it)));
+        serializer.collect_seq(calls.iter().filter(is_new).map(Submission::of))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Transaction>, D::Error> {
+        let calls = Vec::<Submission>::deserialize(deserializer)?.into_iter().map(Submission::into_calls);
+        Ok(calls.collect::<Result<Vec<_>, _>>().map_err(Error::custom)?.into_iter().flatten().collect())
+    }
 }
 
 /// What a run was pointed at.

@@ -4,6 +4,7 @@ mod correction;
 mod hold;
 mod keys;
 mod motion;
+mod pay_run;
 mod proof;
 mod read;
 mod recover;

@@ -1,5 +1,6 @@
 //! `tx`: sign and send transactions, and ask what became of them.
 
+use super::pay_run::{self, Sending};
 use crate::{
     arguments::{Connection, duration},
     files::read_json,
@@ -13,18 +14,18 @@ use std::{
     time::Duration,
 };
 use stepwise_client::{
-    Signer,
-    payment::{MemberKey, Order, Payment, check_life, check_text},
+    Nodes, Signer, Tip,
+    payment::{MemberKey, Order, Payment, check_life, check_text, named},
 };
 use stepwise_types::{
     Hash, Height, Nonce, NonceTag, PublicKey, Transaction,
-    api::{Accepted, Fate, TransactionStatus},
+    api::{Accepted, Fate, Submission, TransactionStatus},
 };
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Sign a call, send it and wait until it is final
-    Send(Send),
+    /// Sign a call or a file of payments, send it and wait until it is final
+    Send(Box<Send>),
     /// Sign a call without a node, and print the transaction
     Sign(Sign),
     /// Ask what became of a transaction. Exits 0 only if it succeeded
@@ -42,7 +43,7 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
 #[derive(clap::Args)]
 pub struct Send {
     /// The call as JSON, such as '{"transfer": {"from": "A", "to": "B", "amount": "100"}}'
-    #[arg(required_unless_present = "signed", requires = "key")]
+    #[arg(required_unless_present_any = ["signed", "file"], requires = "key")]
     call: Option<String>,
     /// A key file, or a folder in which to find the key that owns the call's account
     #[arg(long, visible_alias = "keys", value_name = "PATH", env = "STEPWISE_KEY")]
@@ -50,6 +51,15 @@ pub struct Send {
     /// The member to sign for, by its id, if the key is not its first
     #[arg(long, value_name = "ID", env = "STEPWISE_MEMBER")]
     member: Option<PublicKey>,
+    /// Your own name for the payment or the file, such as an invoice's number. For three days, sending it again runs nothing twice
+    #[arg(long, value_name = "TEXT", conflicts_with = "signed")]
+    payment_id: Option<String>,
+    /// Send every payment of this file: CSV with the columns from, to and amount, or one call on each line. Safe to run again
+    #[arg(long, value_name = "FILE", requires_all = ["key", "payment_id"],
+        conflicts_with_all = ["call", "signed", "life", "starts", "expires", "nonce", "no_wait"])]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    sheet: stepwise_offline::PaymentOptions,
     /// The last height at which it may run [default: 50 blocks ahead]
     #[arg(long, value_name = "HEIGHT")]
     expires: Option<Height>,
@@ -77,6 +87,12 @@ pub struct Send {
 
 impl Send {
     async fn run(self, output: Output) -> anyhow::Result<()> {
+        if let (Some(file), Some(keys), Some(payment_id)) = (&self.file, &self.key, &self.payment_id) {
+            let (options, member, chain_id) = (&self.sheet, self.member, self.chain_id);
+            return Sending { file, options, payment_id, keys, member, chain_id }
+                .run(&self.connection, output)
+                .await;
+        }
         if let Some(call) = &self.call {
             check_text(call)?;
         }
@@ -88,6 +104,9 @@ impl Send {
         let is_first_copy = self.signed.is_none() && self.nonce.is_none();
         let payment @ Payment { chain_id, transaction, void } = &match self.prepare().await {
             Ok(prepared) => prepared,
+            Err(error) if is_first_copy && self.payment_id.is_some() => {
+                return Err(error.context("nothing was sent this time"));
+            }
             Err(error) if is_first_copy => return Err(error.context("nothing was sent")),
             Err(error) => bail!(Exit::Retryable(format!(
                 "outcome unknown: nothing was sent this time ({error:#}). Do not sign the call afresh if it was ever sent"
@@ -117,7 +136,7 @@ impl Send {
                 output.announce(&Accepted { id }, id);
                 Ok(())
             }
-            Ok(status) => report(&status, output),
+            Ok(status) => report(&as_it_ran(&nodes, payment, status).await, output),
             Err(error) => {
                 // Writing to a closed stderr succeeds, so the caller may not have seen them there.
                 let mut document = json!(TransactionStatus::not_run(id, Fate::Unknown));
@@ -135,20 +154,46 @@ impl Send {
     async fn prepare(&self) -> anyhow::Result<Payment> {
         let nodes = self.connection.for_reading()?;
         match (&self.signed, &self.call, &self.key) {
-            (Some(path), ..) => Payment::stored(&nodes, read_json(path, "a signed transaction")?)
-                .await
-                .with_context(|| format!("cannot find the chain that {} is signed for", path.display())),
+            (Some(path), ..) => {
+                let calls = read_json::<Submission>(path, "a signed transaction")?.into_calls()?;
+                let Ok([call]) = <[_; 1]>::try_from(calls) else {
+                    bail!("{} has several calls; post such an envelope to /v1/transactions", path.display());
+                };
+                let stored = Payment::stored(&nodes, call).await;
+                stored.with_context(|| format!("cannot find the chain that {} is signed for", path.display()))
+            }
             (None, Some(call), Some(keys)) => {
                 let Self { member, chain_id, starts, life, expires, nonce, .. } = *self;
-                Order { call, keys, member, chain_id, starts, life, expires, nonce }.sign(&nodes).await
+                let payment_id = self.payment_id.as_deref();
+                Order { call, keys, member, chain_id, starts, life, expires, nonce, payment_id }
+                    .sign(&nodes)
+                    .await
             }
             _ => bail!("give a call and --key, or --signed"),
         }
     }
 }
 
-/// What makes `tx send` sign the very same transaction again, given its call and key.
+/// A repeat under a payment id has an id of its own. The feed and statements know the id under which the call ran.
+async fn as_it_ran(
+    nodes: &Nodes,
+    Payment { chain_id, transaction, .. }: &Payment,
+    status: TransactionStatus,
+) -> TransactionStatus {
+    let first = async {
+        let (envelope, tip) =
+            (transaction.envelope()?, Tip { chain_id: *chain_id, height: status.height?, void: None });
+        let record = nodes.payment_record(tip, transaction.signer, envelope.payment_id()?).await.ok()??;
+        (record.digest == *envelope.digest()).then_some(record.calls)?.pop()?
+    };
+    first.await.unwrap_or(status)
+}
+
+/// What makes `tx send` sign the same payment again, given its call and key.
 fn repeat_options(payment: &Payment) -> String {
+    if let Some(id) = payment.transaction.envelope().and_then(|it| it.payment_id()) {
+        return format!("--payment-id='{}' --chain-id {}", id.replace('\'', r"'\''"), payment.chain_id);
+    }
     let Transaction { starts, expires, nonce, .. } = &payment.transaction;
     let starts = starts.map(|starts| format!("--starts {starts} ")).unwrap_or_default();
     let options = format!("{starts}--expires {expires} --nonce {nonce}");
@@ -180,6 +225,9 @@ pub struct Sign {
     /// End the random nonce in these 8 hex digits. After an accepted loss, `status --json` gives them as `void.nonce_tag`
     #[arg(long, value_name = "TAG", conflicts_with = "nonce")]
     nonce_tag: Option<NonceTag>,
+    /// Your own name for the payment. For three days, no other transaction of the member runs under it
+    #[arg(long, value_name = "TEXT")]
+    payment_id: Option<String>,
 }
 
 impl Sign {
@@ -189,16 +237,25 @@ impl Sign {
         let key = MemberKey::new(Signer::read_file(&self.key)?, self.member);
         let nonce = key.offline_nonce(&self.chain_id, self.starts, self.nonce)?.ending_in(self.nonce_tag);
         let unsigned = Transaction::unsigned(key.member, self.expires, nonce, self.call);
-        let transaction = key.sign(&self.chain_id, Transaction { starts: self.starts, ..unsigned })?;
+        let unsigned = named(Transaction { starts: self.starts, ..unsigned }, self.payment_id.as_deref())?;
+        let transaction = key.sign(&self.chain_id, unsigned)?;
         eprintln!("signed {}", transaction.id(&self.chain_id));
-        output.print(&transaction, serde_json::to_string(&transaction)?)
+        let body = Submission::of(&transaction);
+        output.print(&body, serde_json::to_string(&body)?)
     }
 }
 
 #[derive(clap::Args)]
 pub struct Status {
     /// The transaction's id
-    id: Hash,
+    #[arg(required_unless_present = "payment_id", conflicts_with = "payment_id")]
+    id: Option<Hash>,
+    /// In its place, the id that the member gave the payment
+    #[arg(long, value_name = "TEXT", requires = "member")]
+    payment_id: Option<String>,
+    /// That member's id
+    #[arg(long, value_name = "ID", env = "STEPWISE_MEMBER")]
+    member: Option<PublicKey>,
     /// Wait this long for a final outcome
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = duration)]
     wait: Duration,
@@ -208,7 +265,10 @@ pub struct Status {
 
 impl Status {
     async fn run(self, output: Output) -> anyhow::Result<()> {
-        match self.connection.for_reading()?.status_of(self.id, self.wait).await {
+        if let Some((payment_id, member)) = self.payment_id.as_ref().zip(self.member) {
+            return pay_run::status(&self.connection, member, payment_id, self.wait, output).await;
+        }
+        match self.connection.for_reading()?.status_of(self.id.context("give an id")?, self.wait).await {
             Err(error) if !error.is_retryable() => {
                 bail!(Exit::Retryable(format!("outcome unknown ({})", text::plain(&error.to_string()))))
             }
@@ -217,10 +277,10 @@ impl Status {
     }
 }
 
-fn report(status: &TransactionStatus, output: Output) -> anyhow::Result<()> {
+pub fn in_words(status: &TransactionStatus) -> String {
     let height = status.height.unwrap_or_default();
     let error = text::plain(status.error.as_deref().unwrap_or_default());
-    let words = match status.status {
+    match status.status {
         Fate::Succeeded => format!("succeeded at height {height}"),
         Fate::Failed => format!("failed at height {height}: {error}"),
         Fate::Expired => "expired, and will never run".to_owned(),
@@ -230,8 +290,11 @@ fn report(status: &TransactionStatus, output: Output) -> anyhow::Result<()> {
             format!("is pending{reason}{}", block.unwrap_or_default())
         }
         Fate::Unknown => "has no outcome that enough nodes confirm".to_owned(),
-    };
-    output.announce(status, format!("{} {words}", status.id));
+    }
+}
+
+fn report(status: &TransactionStatus, output: Output) -> anyhow::Result<()> {
+    output.announce(status, format!("{} {}", status.id, in_words(status)));
     match status.status {
         Fate::Succeeded => Ok(()),
         Fate::Failed | Fate::Expired => {

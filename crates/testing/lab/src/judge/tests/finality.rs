@@ -166,3 +166,10 @@ fn a_call_that_expired_before_a_repair_is_lost_only_if_its_items_were_read_under
     }
     assert_eq!(caught(lost(&[("a", 3), ("b", 3)]), Check::Finality, "never ran").writes.lost, 1);
 }
+
+#[test]
+fn a_call_under_a_payment_id_that_had_run_must_stay_out_of_every_block() {
+    let barred = |amount| with(Event::Barred { ids: vec![transfer(amount).id(&CHAIN)] });
+    assert!(barred(12_345).passed);
+    caught(barred(60), Check::Finality, "its payment id had run");
+}

@@ -5,6 +5,7 @@
 
 mod amount;
 mod map;
+pub mod payments;
 mod records;
 mod sheet;
 #[cfg(test)]

@@ -22,13 +22,18 @@ pub struct Sheet<'a> {
     map: &'a Map,
     names: Vec<String>,
     /// The field of each column, unless it is left out. A column without a name has an empty one.
-    fields: Vec<Option<String>>,
+    pub(super) fields: Vec<Option<String>>,
 }
 
 impl<'a> Sheet<'a> {
     /// Finds the header, at `first` or below a title. It is the first line that has the column of `account`.
     pub fn find(first: Line, lines: &mut Lines, map: &'a Map) -> Result<Self, Error> {
-        let wanted = map.columns.get("account").map_or("account", String::as_str);
+        Self::find_by("account", first, lines, map)
+    }
+
+    /// The same by the column of another field.
+    pub(super) fn find_by(field: &str, first: Line, lines: &mut Lines, map: &'a Map) -> Result<Self, Error> {
+        let wanted = map.columns.get(field).map_or(field, String::as_str);
         let (start, mut next, mut title) = (first.number, Some(first), Vec::<Line>::new());
         while let Some(line) = next.filter(|_| title.len() < MAX_TITLE_LINES) {
             for delimiter in DELIMITERS {
@@ -55,7 +60,7 @@ impl<'a> Sheet<'a> {
             next = lines.next_line()?;
         }
         let cause = format!(
-            "no header has the column {}; name that of `account` under `[columns]` in --map",
+            "no header has the column {}; name that of `{field}` under `[columns]` in --map",
             shown(wanted)
         );
         Err(Error::line(start, cause))
@@ -105,12 +110,7 @@ impl<'a> Sheet<'a> {
         options: &ImportOptions,
         marks: &mut Marks,
     ) -> Result<Option<String>, String> {
-        let cells = self.delimiter.cells(text)?;
-        let texts = || cells.iter().map(|cell| cell.text.trim().trim_start_matches('\u{feff}'));
-        if texts().all(str::is_empty) || texts().eq(self.names.iter().map(String::as_str)) {
-            return Ok(None);
-        }
-        self.check_shape(&cells, ended, options)?;
+        let Some(cells) = self.cells((text, ended), options.expect_total.is_some())? else { return Ok(None) };
         let filled = self.fields.iter().zip(&cells).filter(|(_, cell)| !cell.text.is_empty());
         let filled = Vec::from_iter(filled.filter_map(|(field, cell)| Some((field.as_deref()?, cell))));
         let cell_of = |field| filled.iter().find(|it| it.0 == field).map_or("", |(_, cell)| cell.text.trim());
@@ -149,8 +149,22 @@ impl<'a> Sheet<'a> {
         Ok(Some(Value::Object(row).to_string()))
     }
 
+    /// A line's cells, or nothing for an empty one or a repeat of the header.
+    pub(super) fn cells<'t>(
+        &self,
+        (text, ended): (&'t str, bool),
+        has_total: bool,
+    ) -> Result<Option<Vec<Cell<'t>>>, String> {
+        let cells = self.delimiter.cells(text)?;
+        let texts = || cells.iter().map(|cell| cell.text.trim().trim_start_matches('\u{feff}'));
+        if texts().all(str::is_empty) || texts().eq(self.names.iter().map(String::as_str)) {
+            return Ok(None);
+        }
+        self.check_shape(&cells, ended, has_total).map(|()| Some(cells))
+    }
+
     /// Refuses a line that may have lost or gained a cell, or swallowed other lines.
-    fn check_shape(&self, cells: &[Cell], ended: bool, options: &ImportOptions) -> Result<(), String> {
+    fn check_shape(&self, cells: &[Cell], ended: bool, has_total: bool) -> Result<(), String> {
         let (count, Delimiter(delimiter)) = (self.names.len(), self.delimiter);
         if cells.len() != count {
             return Err(format!(
@@ -162,7 +176,7 @@ impl<'a> Sheet<'a> {
             cell.text.contains(['\r', '\n']) && cell.text.matches(delimiter).count() >= count - 1
         };
         let doubt = match cells.last() {
-            _ if options.expect_total.is_some() => return Ok(()),
+            _ if has_total => return Ok(()),
             Some(last) if !ended && !last.quoted && !self.is_export() => {
                 "the file stops with no line ending, so it may be cut short inside this row"
             }

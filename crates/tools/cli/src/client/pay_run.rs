@@ -1,0 +1,170 @@
+//! `tx send --file` and `tx status --payment-id`: many payments under one id.
+
+use super::transaction::in_words;
+use crate::{
+    arguments::Connection,
+    output::{Exit, Output, note, text},
+};
+use anyhow::{Context, anyhow, bail};
+use serde::Serialize;
+use std::{fmt, path::Path};
+use stepwise_client::{
+    pay_run::{PayRun, Stop},
+    payment::MemberKey,
+};
+use stepwise_offline::{Meter, PaymentOptions, read_payments};
+use stepwise_types::{
+    Hash, PublicKey,
+    api::{Fate, TransactionStatus},
+};
+
+/// A file of payments, and who sends it.
+pub struct Sending<'a> {
+    pub file: &'a Path,
+    pub options: &'a PaymentOptions,
+    pub payment_id: &'a str,
+    pub keys: &'a Path,
+    pub member: Option<PublicKey>,
+    pub chain_id: Option<Hash>,
+}
+
+/// What is known of each call under a payment id.
+#[derive(Serialize)]
+struct Report<'a> {
+    payment_id: &'a str,
+    member: PublicKey,
+    succeeded: usize,
+    failed: usize,
+    unknown: usize,
+    rows: Vec<Row>,
+}
+
+#[derive(Serialize)]
+struct Row {
+    /// In the file, or else the call's place from 1.
+    line: u64,
+    #[serde(flatten)]
+    outcome: Known,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Known {
+    Ran(TransactionStatus),
+    Not { status: Fate },
+}
+
+impl Sending<'_> {
+    pub async fn run(self, connection: &Connection, output: Output) -> anyhow::Result<()> {
+        let Self { file, options, payment_id, keys, member, chain_id } = self;
+        let unsent = || format!("nothing of {} was sent this time", file.display());
+        let payments = read_payments(file, options).with_context(unsent)?;
+        let nodes = connection.for_reading()?;
+        let tip =
+            nodes.tip(|served| chain_id.is_none_or(|named| named == *served)).await.with_context(unsent)?;
+        let key =
+            MemberKey::find(&nodes, tip, keys, member, &payments.calls[0]).await.with_context(unsent)?;
+        let mut run = PayRun::new(&key, payment_id, &payments.calls).with_context(unsent)?;
+        let total = payments.total.map(|total| format!(", which add up to {total} in the smallest unit"));
+        note(format_args!("sending {} payments{}", payments.calls.len(), total.unwrap_or_default()));
+
+        let meter = Meter::new("paying", payments.calls.len() as u64, "payments");
+        let ended = run.finish(&connection.for_writing()?, tip.chain_id, |done| meter.set(done as u64)).await;
+        drop(meter);
+        let trouble = match ended {
+            Ok(()) => None,
+            Err(Stop::Refused(place, problem)) => {
+                let line = place.map(|it| format!("line {}: ", payments.lines[it])).unwrap_or_default();
+                let advice = payments
+                    .total
+                    .and(place)
+                    .map(|_| ". Each column is a field of `transfer`, unless --map ignores it");
+                let cause = text::plain(&format!("{line}{problem}{}", advice.unwrap_or_default()));
+                return Err(anyhow!(cause).context(unsent()));
+            }
+            Err(reused @ Stop::Reused(_)) => bail!(
+                "{reused}. If this file has changed since it was first sent, send the first one again to finish it and \
+                 see what it paid. Then send only the rest, under a new id"
+            ),
+            Err(Stop::Unknown(error)) => Some(text::plain(&format!("{error:#}"))),
+        };
+        let advice = format!(
+            " ({}). Run the same command again, which pays nothing twice",
+            trouble.unwrap_or_default()
+        );
+        Report::of(payment_id, key.member, payments.lines, run.outcomes).show(output, &advice)
+    }
+}
+
+/// Shows the record of one payment id.
+pub async fn status(
+    connection: &Connection,
+    member: PublicKey,
+    payment_id: &str,
+    wait: std::time::Duration,
+    output: Output,
+) -> anyhow::Result<()> {
+    stepwise_client::pay_run::check_payment_id(payment_id)?;
+    let (nodes, began) = (connection.for_reading()?, std::time::Instant::now());
+    let outcomes = loop {
+        let nodes = nodes.renewed();
+        let record = nodes.payment_record(nodes.tip(|_| true).await?, member, payment_id).await?;
+        let outcomes = record.map_or(vec![None], |it| it.calls);
+        if outcomes.iter().all(Option::is_some) || began.elapsed() >= wait {
+            break outcomes;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    };
+    Report::of(payment_id, member, 1.., outcomes).show(output, "")
+}
+
+impl<'a> Report<'a> {
+    fn of(
+        payment_id: &'a str,
+        member: PublicKey,
+        lines: impl IntoIterator<Item = u64>,
+        outcomes: Vec<Option<TransactionStatus>>,
+    ) -> Self {
+        let count = |fate| outcomes.iter().flatten().filter(|it| it.status == fate).count();
+        let (succeeded, failed) = (count(Fate::Succeeded), count(Fate::Failed));
+        let unknown = outcomes.len() - succeeded - failed;
+        let row = |(line, ran): (u64, Option<_>)| Row {
+            line,
+            outcome: ran.map_or(Known::Not { status: Fate::Unknown }, Known::Ran),
+        };
+        Self {
+            payment_id,
+            member,
+            succeeded,
+            failed,
+            unknown,
+            rows: lines.into_iter().zip(outcomes).map(row).collect(),
+        }
+    }
+
+    fn show(&self, output: Output, advice: &str) -> anyhow::Result<()> {
+        output.announce(self, fmt::from_fn(|f| f.write_str(&self.text())));
+        match (self.unknown, self.failed) {
+            (0, 0) => Ok(()),
+            (0, failed) => bail!(Exit::CheckFailed(format!(
+                "{failed} of the payments failed, and changed nothing. To try those again, send them under a new id"
+            ))),
+            (unknown, _) => {
+                bail!(Exit::Retryable(format!("the outcome of {unknown} of the payments is unknown{advice}")))
+            }
+        }
+    }
+
+    /// In one piece, since stdout would write each of a million lines by itself.
+    fn text(&self) -> String {
+        let Self { succeeded, failed, unknown, rows, .. } = self;
+        let line = |Row { line, outcome }: &Row| match outcome {
+            Known::Ran(status) => format!("{line}: {} {}\n", status.id, in_words(status)),
+            Known::Not { .. } => format!("{line}: has not been seen to run\n"),
+        };
+        rows.iter()
+            .map(line)
+            .chain([format!("{succeeded} succeeded, {failed} failed, {unknown} unknown")])
+            .collect()
+    }
+}
