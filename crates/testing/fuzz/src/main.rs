@@ -102,13 +102,14 @@ libfuzzer_sys::fuzz_target!(init: LazyLock::force(&TARGET), |input: &[u8]| {
     assert!(taken <= allowed, "{} bytes of input took {taken} bytes of heap", input.len());
 });
 
-// With `FUZZ_SCRIPTED`, the next input is the script's, whatever libFuzzer picked to change.
+// With `FUZZ_SCRIPTED`, the inputs are the script's from that number on, whatever libFuzzer picked to change.
 libfuzzer_sys::fuzz_mutator!(|data: &mut [u8], size: usize, max_size: usize, _seed: u32| {
-    static SEEDS: LazyLock<Option<Vec<Vec<u8>>>> =
-        LazyLock::new(|| env::var_os("FUZZ_SCRIPTED").map(|_| (TARGET.seeds)()));
-    static NEXT: AtomicU64 = AtomicU64::new(0);
-    let Some(seeds) = &*SEEDS else { return libfuzzer_sys::fuzzer_mutate(data, size, max_size) };
-    let mut input = script::input(seeds, NEXT.fetch_add(1, Ordering::Relaxed));
+    static SCRIPT: LazyLock<Option<(Vec<Vec<u8>>, AtomicU64)>> = LazyLock::new(|| {
+        let first = env::var("FUZZ_SCRIPTED").ok()?.parse().expect("FUZZ_SCRIPTED is a number");
+        Some(((TARGET.seeds)(), AtomicU64::new(first)))
+    });
+    let Some((seeds, next)) = &*SCRIPT else { return libfuzzer_sys::fuzzer_mutate(data, size, max_size) };
+    let mut input = script::input(seeds, next.fetch_add(1, Ordering::Relaxed));
     // libFuzzer takes an empty input for a failed mutation.
     input.resize(input.len().clamp(1, max_size), 0);
     data[..input.len()].copy_from_slice(&input);
