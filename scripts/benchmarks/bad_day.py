@@ -33,6 +33,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import repeat
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 from migration import BUILT, ROOT, figures
@@ -122,6 +123,8 @@ def waits(report: Any, payday_seconds: int) -> Iterator[str]:
         )
     phases = {it: report["finality_ms"][f"{it}_p99"] or math.nan for it in ("before", "during", "after")}
     yield "finality p99: " + ", ".join(f"{ms / 1000:.1f} s {phase}" for phase, ms in phases.items())
+    typical = median(it["finality_ms"]["p50"] for it in report["blocks"] if it["finality_ms"])
+    yield f"the typical payment of the typical block took {typical / 1000:.1f} s"
     writes, reads = report["writes"], report["reads"]
     yield (
         f"of {writes['submitted']} calls, {writes['lost']} expired, {writes['never_accepted']} stayed out and "
@@ -215,6 +218,7 @@ class Day:
     def load(self, seed: int, seconds: int, *more: object) -> Process:
         line = f"--json load --keys genesis --snapshot genesis --rate {self.options.rate} --seed {seed}"
         line += f" --duration {seconds}s --record load-{seed}.jsonl --node {','.join(self.urls)}"
+        line += " --envelopes --payment-ids" * self.options.envelopes
         return self.spawn(self.options.binary.resolve(), *line.split(), *more, stdout=subprocess.PIPE)
 
     def move(self, motion: str, *more: object) -> None:
@@ -337,6 +341,7 @@ def traffic_options() -> argparse.ArgumentParser:
     traffic.add_argument("--to", nargs="+", default=["v2", "v3"], help="the changes, in order (v2 v3)")
     traffic.add_argument("--runtimes", type=Path, default=ROOT / "runtimes/dist", help="the modules' folder")
     traffic.add_argument("--rate", type=int, default=3000, help="transfers a second (%(default)s)")
+    traffic.add_argument("--envelopes", action="store_true", help="send them in envelopes with payment ids")
     traffic.add_argument(
         "--payday",
         metavar="SECONDS",
@@ -372,6 +377,7 @@ def main() -> int:
     prepare.add_argument("hosts", nargs="+", help="the machines' names, region by region")
     prepare.add_argument("--accounts", type=int, default=20_000_000, help="accounts (%(default)s)")
     prepare.add_argument("--seed", type=int, default=0, help="of the accounts (%(default)s)")
+    prepare.add_argument("--capacity", type=int, help="transfers a second, if not the default")
     local.add_argument("--accounts", type=int, default=1_000_000, help="accounts (%(default)s)")
     options = parser.parse_args()
 
@@ -380,7 +386,8 @@ def main() -> int:
             options.dir = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="stepwise-bench-")))
         day = Day(options, cleanup)
         if options.role == "prepare":
-            day.prepare(options.hosts, "6s", "--api", "0.0.0.0:7700", seed=options.seed)
+            capacity = ["--capacity", options.capacity] if options.capacity else []
+            day.prepare(options.hosts, "6s", "--api", "0.0.0.0:7700", *capacity, seed=options.seed)
             return 0
         if options.role == "validator":
             signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
