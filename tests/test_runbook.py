@@ -4,7 +4,7 @@ import json
 import signal
 
 import pytest
-from harness import PROGRAM, RUNTIMES, Devnet, attempt, eventually, running, stop
+from harness import PROGRAM, RUNTIMES, Devnet, attempt, eventually, running, stepwise, stop
 
 # No test judges speed, so the rehearsals get blocks whose budget a busy machine keeps.
 REHEARSAL = ["--rate=5", "--block-time=30s"]
@@ -74,6 +74,14 @@ def test_it_goes_on_after_a_kill_in_each_step_with_offline_signatures(network):
     other = attempt(*line(network, "marrow-v2.1"), cwd=network.folder)
     assert (other.returncode, "give another --dir" in other.stderr) == (1, True)
 
+    # The verdict is the chain's. The same command follows a return, and audits that too.
+    back = network.run("upgrade", "return", "--height=+30", *ALL)["decision"]["motion"]["action"]["upgrade"]
+    undone = attempt(*command, cwd=network.folder)
+    assert (undone.returncode, "upgrade confirm" in undone.stdout) == (3, False), undone.stderr
+    report = json.loads((network.folder / "up/report.json").read_text())
+    assert (report["passed"], report["outcome"]) == (False, {"verdict": "undone", "height": back["height"]})
+    assert [it["kind"] for it in report["audit"]["upgrades"]] == ["migration", "return"]
+
 
 def test_a_mistake_stops_it_before_any_motion_and_an_ended_motion_is_drafted_again(network):
     for module in ["fail-all", "wrong"]:
@@ -113,50 +121,53 @@ def test_too_few_ready_validators_are_a_no_go_while_there_is_time_to_cancel(netw
     assert "No-go. 3 of 4 validators are ready, and 4 must be" in progress(network)["stops"][0][1]["result"]
 
 
-def expect(holds, what):
-    """A known issue fails here, so that no other failure passes for it."""
-    if not holds:
-        pytest.fail(what)
-
-
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
-
-
-@known("every motion expires after 14,400 blocks")
-def test_known_issue_operators_get_all_the_time_to_sign_that_they_were_given(network):
+def test_operators_get_all_the_time_to_sign_that_they_were_given(network):
     kill_at(network, line(network, "marrow-v2", "--sign-within=2days"), "0 of 3 approvals")
     expires = json.loads((network.folder / "up/proposal.json").read_text())["expires"]
-    expect(expires >= 2 * 2 * 24 * 3600, f"the motion expires at height {expires}")
+    assert expires >= 2 * 2 * 24 * 3600
 
 
-@known("a height counts only while no motion is drafted")
-def test_known_issue_a_run_does_not_ignore_another_height(network):
+def test_a_run_does_not_ignore_another_height(network):
     kill_at(network, line(network, "marrow-v2", "--height=5000"), "0 of 3 approvals")
-    log, command = network.folder / "again.log", line(network, "marrow-v2", "--height=9000", *ALL)
-    with running([PROGRAM, *command], log, signal.SIGKILL, cwd=network.folder) as process:
-        eventually(
-            "a refusal or a decision", lambda: process.poll() is not None or progress(network)["decision"]
-        )
-    pending = network.run("upgrade", "status").get("pending")
-    expect(not pending or pending["terms"]["height"] == 9000, "it signed for the first height")
+    for other in ["--height=9000", "--at=02:00Z", "--items-per-block=7"]:
+        ended = attempt(*line(network, "marrow-v2", other, *ALL), cwd=network.folder)
+        assert (ended.returncode, "so it cannot take" in ended.stderr) == (1, True), ended.stderr
+    chain = network.run("upgrade", "status")
+    assert (chain["pending"], chain["motions"]) == (None, [])
+
+    # Once that motion is cancelled, a mended module is tried on a new snapshot, and at its own height.
+    kill_at(network, line(network, "marrow-v2", *ALL), "== step 7 of")
+    cancelled = network.run("upgrade", "cancel", *ALL)["decision"]["height"]
+    eventually("a later state", lambda: network.run("status")["height"] > cancelled + 5)
+    mended = attempt(*line(network, "faulty/marrow-v2-wrong", "--height=9000"), cwd=network.folder)
+    assert (mended.returncode, "nothing is proposed yet" in mended.stderr) == (3, True), mended.stderr
+    assert stepwise("snapshot", "status", "up/before", cwd=network.folder)["height"] >= cancelled
 
 
-@known("the folder stays provisional")
-def test_known_issue_a_run_goes_on_without_the_provisional_option_that_stopped_it(tmp_path):
+def test_a_run_goes_on_without_the_provisional_option_that_stopped_it(tmp_path):
     with Devnet(tmp_path, accounts=50, block_time="500ms", modules=["marrow-v2"]) as network:
         # A height that has passed ends each run at the draft, if it comes that far.
         command = line(network, "marrow-v2.1", "--height=1")
         first = attempt(*command, "--provisional", cwd=tmp_path)
         assert "stopped at step 3" in first.stderr, first.stderr
         second = attempt(*command, cwd=tmp_path)
-        expect("stopped at step 4" in second.stderr, second.stderr)
+        assert "stopped at step 4" in second.stderr, second.stderr
 
 
-@known("the audit reads every block since step 1 from the nodes")
-def test_known_issue_a_run_audits_an_upgrade_on_nodes_that_prune(tmp_path, monkeypatch):
+def test_a_run_audits_an_upgrade_on_nodes_that_prune(tmp_path, monkeypatch):
     monkeypatch.setenv("STEPWISE_HISTORY_GIB", "0")
     with Devnet(tmp_path, accounts=50, block_time="200ms") as network:
         ended = attempt(*line(network, "marrow-v2", "--height=+200", *ALL), cwd=tmp_path)
-        assert "== step 10 of" in ended.stderr, ended.stderr
-        expect(ended.returncode == 0, ended.stderr[-400:])
+        assert ended.returncode == 0, ended.stderr
+        report = json.loads((tmp_path / "up/report.json").read_text())
+        assert report["audit"]["snapshot_height"] > report["decision"]["height"]
+
+
+def test_a_repair_that_overtakes_the_upgrade_is_audited_with_it(tmp_path):
+    with Devnet(tmp_path, accounts=50, block_time="300ms") as network:
+        command = line(network, "marrow-v2", "--items-per-block=2", *ALL)
+        kill_at(network, command, "migrating")
+        height = network.lock_in("--code", RUNTIMES / "faulty/marrow-v2-repair.wasm")
+        repaired = network.status_when("the repair", lambda status: status["height"] > height)
+        outcome = network.run(*command)["outcome"]
+        assert outcome == {"verdict": "passed", "followed_by": [height, repaired["code_hash"]]}

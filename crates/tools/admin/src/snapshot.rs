@@ -30,10 +30,14 @@ pub async fn save(
         peers.agree_on_chain().await.context("give --chain-id from your own records")?;
     }
     if let Some(base) = base {
-        let base = Snapshot::open(base, Runtimes::default())?;
-        base.check_restores(&genesis)?;
-        let _meter = Meter::copying(base.store().disk_bytes(), vec![out.to_owned()]);
-        base.lend_to(out)?;
+        let (base, out) = (base.to_owned(), out.to_owned());
+        let copy = move || {
+            let base = Snapshot::open(base, Runtimes::default())?;
+            base.check_restores(&genesis)?;
+            let _meter = Meter::copying(base.store().disk_bytes(), vec![out.clone()]);
+            base.lend_to(out)
+        };
+        tokio::task::spawn_blocking(copy).await??;
     }
     let meter = Meter::of_bytes("downloading", 0);
     let progress = |transfer| meter.follow(transfer);

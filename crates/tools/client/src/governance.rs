@@ -13,7 +13,7 @@ pub use drafting::{Plan, Wish, check_safe_protocol, draft, plan};
 pub use proposing::{Target, propose};
 pub use readiness::{check_ready, readiness};
 pub use stepwise_types::api::Proposal;
-pub use views::{parked, present, view, view_from};
+pub use views::{parked, present, recall, view, view_from};
 
 use crate::{Client, Error, Nodes};
 use pursuit::{Finding, pursue};

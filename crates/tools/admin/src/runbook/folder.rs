@@ -1,7 +1,8 @@
 //! The folder of one upgrade: its snapshots and reports, and how far it has come.
 
+use super::Outcome;
 use crate::files::read_json;
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
@@ -11,7 +12,7 @@ use std::{
     path::{Path, PathBuf},
     time::SystemTime,
 };
-use stepwise_types::{Hash, Height, governance::Decision};
+use stepwise_types::{Hash, Height, api::Governance, governance::{Ceiling, Decision}};
 
 const PROGRESS: &str = "progress.json";
 const LOCK: &str = "lock";
@@ -81,16 +82,55 @@ pub struct Drafted {
     pub height: Height,
 }
 
+/// What a command line asks for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Aim {
+    /// The new module.
+    pub code_hash: Hash,
+    /// Whether it keeps a way back.
+    pub provisional: bool,
+    /// The bound on its sweep.
+    pub ceiling: Ceiling,
+    /// The option that chooses its height, if one is given.
+    pub when: Option<String>,
+    /// The options that only the rehearsal takes.
+    pub rehearsed_with: String,
+}
+
+/// The code that a chain runs. A return, a repair and any other upgrade change this.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Running {
+    /// The module.
+    pub code_hash: Hash,
+    /// The first block of the latest migration.
+    pub migration_height: Option<Height>,
+}
+
+impl Running {
+    /// As this view shows it.
+    pub fn on(chain: &Governance) -> Self {
+        Self { code_hash: chain.code_hash, migration_height: chain.migration.enactment_height }
+    }
+}
+
 /// How far an upgrade has come. Once it is over, this is its report.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Progress {
     /// The chain.
     pub chain_id: Option<Hash>,
-    /// The new module.
-    pub code_hash: Option<Hash>,
-    /// Whether it keeps a way back.
-    pub provisional: bool,
+    /// What the finished steps were done for.
+    #[serde(flatten)]
+    pub aim: Aim,
+    /// What the chain ran at the first step.
+    pub before: Option<Running>,
+    /// What it ran when the audit began.
+    pub audited: Option<Running>,
+    /// What it found.
+    pub outcome: Option<Outcome>,
+    /// The blocks that passed while the backup was made.
+    pub backup_blocks: u64,
     /// The kinds of difference that the person who ran the command accepted.
     pub accepted: Vec<String>,
     /// The ready validators that they demanded.
@@ -121,30 +161,49 @@ impl Progress {
         self.stops.push((step, Ending::now(cause)));
     }
 
-    /// Has this step and the later ones done again. No motion may be open.
+    /// Has this step and the later ones done again.
     pub fn go_back_to(&mut self, step: Step) {
         self.steps.retain(|done, _| *done < step);
-        (self.drafted, self.decision) = (None, None);
     }
 
-    /// Takes the module and the mode of this run. Until there is a motion, others than before are checked afresh.
-    pub fn aim_at(&mut self, code_hash: Hash, provisional: bool) -> Result<()> {
-        let is_same = self.code_hash == Some(code_hash);
-        if is_same && (self.provisional || !provisional) {
-            return Ok(());
+    /// Has all steps done again, on a new snapshot. No motion may be open.
+    pub fn start_over(&mut self) {
+        self.go_back_to(Step::Snapshot);
+        (self.drafted, self.decision, self.before, self.audited, self.outcome) = Default::default();
+    }
+
+    /// The term of the folder's motion that `aim` contradicts. An option that is left out contradicts none.
+    pub fn conflict(&self, aim: &Aim) -> Option<String> {
+        let (height, own) = (self.drafted?.height, &self.aim);
+        let is_its_height = |when: &String| Some(when) == own.when.as_ref() || *when == format!("--height {height}");
+        let term = if aim.code_hash != own.code_hash {
+            "another module".to_owned()
+        } else if aim.provisional && !own.provisional {
+            "--provisional".to_owned()
+        } else if aim.ceiling != own.ceiling && aim.ceiling != Ceiling::default() {
+            "another ceiling".to_owned()
+        } else {
+            aim.when.clone().filter(|when| !is_its_height(when))?
+        };
+        let mode = if own.provisional { "provisional" } else { "final" };
+        Some(format!(
+            "this folder's motion is for a {mode} upgrade to module {} at height {height}, so it cannot take {term}",
+            own.code_hash
+        ))
+    }
+
+    /// Until there is a motion, the command line holds, and whatever was done for another is done again.
+    pub fn aim_at(&mut self, aim: Aim) {
+        if self.drafted.is_some() {
+            return;
         }
-        if let Some((drafted, code)) = self.drafted.zip(self.code_hash) {
-            let mode = if self.provisional { "provisional" } else { "final" };
-            return Err(anyhow!(
-                "this folder's motion is for a {mode} upgrade to module {code} at height {}. Run the command as before, or \
-                 give another --dir. If that motion is decided and unwanted, pass `stepwise upgrade cancel`",
-                drafted.height
-            ));
+        if aim.code_hash != self.aim.code_hash {
+            self.accepted.clear();
+            self.start_over();
+        } else if (Aim { when: self.aim.when.clone(), ..aim.clone() }) != self.aim {
+            self.go_back_to(Step::Rehearsal);
         }
-        self.go_back_to(Step::Check);
-        self.accepted.retain(|_| is_same);
-        (self.code_hash, self.provisional) = (Some(code_hash), provisional);
-        Ok(())
+        self.aim = aim;
     }
 }
 
@@ -152,7 +211,7 @@ impl fmt::Display for Progress {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (name, hash) in [
             ("chain ", self.chain_id),
-            ("module", self.code_hash),
+            ("module", Some(self.aim.code_hash)),
             ("motion", self.drafted.map(|it| it.motion)),
         ] {
             hash.iter().try_for_each(|hash| writeln!(f, "{name}  {hash}"))?;
@@ -201,7 +260,7 @@ impl Folder {
             Progress::default()
         };
         let folder = Self { dir: dir.to_owned(), _lock: lock, progress };
-        folder.remove(SCRATCH)?;
+        unless_absent(fs::remove_dir_all(folder.scratch())).with_context(failed)?;
         fs::create_dir(folder.scratch()).with_context(failed)?;
         folder.save().map(|()| folder)
     }
@@ -238,13 +297,26 @@ impl Folder {
         write().with_context(|| format!("cannot write {}", self.path(name).display()))
     }
 
+    /// Puts one folder in it in the place of another.
+    pub fn replace(&self, name: &str, new: &str) -> Result<()> {
+        self.remove(name)?;
+        let renamed = fs::rename(self.path(new), self.path(name)).and_then(|()| File::open(&self.dir)?.sync_all());
+        renamed.with_context(|| format!("cannot write {}", self.path(name).display()))
+    }
+
     /// Removes a folder in it, if that exists.
     pub fn remove(&self, name: &str) -> Result<()> {
-        match fs::remove_dir_all(self.path(name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed.with_context(|| format!("cannot remove {}", self.path(name).display())),
-        }
+        // A kill must not leave half of it under its name.
+        let removed = tempfile::tempdir_in(self.scratch()).and_then(|bin| {
+            fs::rename(self.path(name), bin.path().join(name))?;
+            bin.close()
+        });
+        unless_absent(removed).with_context(|| format!("cannot remove {}", self.path(name).display()))
     }
+}
+
+fn unless_absent(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 #[cfg(test)]
@@ -254,23 +326,30 @@ mod tests {
     #[test]
     fn another_module_is_checked_afresh_until_there_is_a_motion() {
         let (mut progress, [first, second]) = (Progress::default(), [b"1", b"2"].map(|it| Hash::of(it)));
-        let rehearse = |progress: &mut Progress| {
-            [Step::Snapshot, Step::Check, Step::Rehearsal].map(|step| progress.finish(step, String::new()))
-        };
-        for (code, provisional, next) in [
-            (first, false, Step::Check),
-            (first, false, Step::Draft),
-            (first, true, Step::Check),
-            (first, false, Step::Draft),
-            (second, false, Step::Check),
+        let aim = |code_hash, provisional| Aim { code_hash, provisional, ..Aim::default() };
+        let at = |when: &str| Aim { when: Some(when.to_owned()), ..aim(second, false) };
+        let slow = Aim { ceiling: Ceiling { items: Some(5), steps: None }, ..aim(second, false) };
+        for (aim, next) in [
+            (aim(first, false), Step::Snapshot),
+            (aim(first, false), Step::Draft),
+            (aim(first, true), Step::Rehearsal),
+            (aim(first, false), Step::Rehearsal),
+            (slow.clone(), Step::Snapshot),
+            (Aim { rehearsed_with: "more".to_owned(), ..slow.clone() }, Step::Rehearsal),
+            (aim(second, false), Step::Rehearsal),
+            (at("--height +5"), Step::Draft),
         ] {
-            rehearse(&mut progress);
-            progress.aim_at(code, provisional).unwrap();
+            for step in [Step::Snapshot, Step::Check, Step::Rehearsal] {
+                progress.finish(step, String::new());
+            }
+            assert_eq!(progress.conflict(&aim), None);
+            progress.aim_at(aim);
             assert_eq!(progress.next(), Some(next));
         }
         progress.drafted = Some(Drafted { motion: first, height: 9 });
-        assert!(progress.aim_at(first, false).is_err() && progress.aim_at(second, true).is_err());
-        progress.aim_at(second, false).unwrap();
+        let conflicts = |aim: Aim| progress.conflict(&aim).is_some();
+        assert!([aim(first, false), aim(second, true), slow, at("--height 10")].into_iter().all(conflicts));
+        assert!(![aim(second, false), at("--height +5"), at("--height 9")].into_iter().any(conflicts));
     }
 
     #[test]

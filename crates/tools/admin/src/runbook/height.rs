@@ -1,6 +1,7 @@
 //! Chooses an upgrade's height.
 
 use std::{
+    fmt,
     str::FromStr,
     time::{Duration, SystemTime},
 };
@@ -13,6 +14,9 @@ const BUSY_BLOCKS: u64 = 12;
 
 /// However short those are, the module must be compiled, here and on the validators.
 const COMPILING: Duration = Duration::from_secs(20);
+
+/// The fewest blocks before H at which the backup is renewed.
+const RENEWAL_BLOCKS: u64 = 30;
 
 /// A time in UTC.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +37,15 @@ impl FromStr for Moment {
         of_day
             .or(exact(text).or(exact(&with_seconds)).map(Self::Exactly))
             .ok_or("give a time in UTC, as 02:30Z or 2027-03-14T02:30Z")
+    }
+}
+
+impl fmt::Display for Moment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::OfDay(seconds) => write!(f, "{:02}:{:02}Z", seconds / 3600, seconds / 60 % 60),
+            Self::Exactly(time) => humantime::format_rfc3339_seconds(time).fmt(f),
+        }
     }
 }
 
@@ -63,6 +76,12 @@ pub fn first_height(chain: &Governance, signing: u64) -> Height {
     [signing, notice, BUSY_BLOCKS, blocks_until(COMPILING, chain)]
         .into_iter()
         .fold(chain.height, u64::saturating_add)
+}
+
+/// When to renew a backup of the block `saved` that took `blocks` to make, unless it is that close to `enactment`.
+pub fn renewal_height(saved: Height, blocks: u64, enactment: Height) -> Option<Height> {
+    let lead = RENEWAL_BLOCKS.max(blocks.saturating_mul(2));
+    Some(enactment.saturating_sub(lead)).filter(|height| *height > saved.saturating_add(RENEWAL_BLOCKS))
 }
 
 #[cfg(test)]

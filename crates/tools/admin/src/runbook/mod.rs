@@ -3,7 +3,9 @@
 mod folder;
 mod height;
 mod judgement;
+mod outcome;
 
-pub use folder::{Drafted, Folder, Progress, Step};
-pub use height::{Moment, blocks_until, first_height};
+pub use folder::{Aim, Drafted, Folder, Progress, Running, Step};
+pub use height::{Moment, blocks_until, first_height, renewal_height};
 pub use judgement::{Outlook, go_or_no_go, watch};
+pub use outcome::Outcome;

@@ -70,12 +70,12 @@ pub struct Draft {
 }
 
 impl Draft {
-    /// A draft that nobody signs yet.
+    /// A draft that nobody signs yet, and that stays open until its change comes.
     pub fn to_file(out: PathBuf, connection: Connection) -> Self {
         Self {
             out: Some(out),
             key: None,
-            valid_for: VALID_BLOCKS,
+            valid_for: u64::MAX,
             yes: false,
             connection,
             module: None,

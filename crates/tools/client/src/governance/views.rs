@@ -129,7 +129,7 @@ pub(super) async fn decision(nodes: &Nodes, chain: &Governance, number: u64) -> 
 }
 
 /// Has `chain` list every decision from this number on.
-pub(super) async fn recall(nodes: &Nodes, chain: &mut Governance, from: u64) -> Result<(), Error> {
+pub async fn recall(nodes: &Nodes, chain: &mut Governance, from: u64) -> Result<(), Error> {
     for number in (from..chain.sequence.saturating_sub(chain.decisions.len() as u64)).rev() {
         let earlier = decision(nodes, chain, number).await?;
         chain.decisions.push(earlier);

@@ -1,23 +1,21 @@
 //! `upgrade run`: the runbook as one command, which goes on where it stopped.
 
+mod audit;
+mod snapshots;
 mod steps;
 
 use crate::{
     arguments::{CeilingOptions, Checkpoint, Connection, Trust, duration},
     client::motion::read_module,
-    files::{read_code, read_json},
-    output::{Output, note, text},
+    files::read_code,
+    output::{Exit, Output, note, text},
 };
-use anyhow::{Result, ensure};
-use serde_json::{Value, json};
-use std::{fs, path::PathBuf, time::Duration};
-use stepwise_admin::runbook::{Folder, Moment, Step};
+use anyhow::{Result, bail, ensure};
+use std::{path::PathBuf, time::Duration};
+use stepwise_admin::runbook::{Aim, Folder, Moment, Outlook, Running, Step, watch};
 use stepwise_client::governance::Target;
 use stepwise_offline::RehearseOptions;
 use stepwise_types::Hash;
-
-/// The steps that write a report of their own, as `NAME.json` and `NAME.txt`.
-const REPORTS: [&str; 3] = ["check", "rehearsal", "audit"];
 
 #[derive(clap::Args)]
 pub struct Runbook {
@@ -48,6 +46,9 @@ pub struct Runbook {
     /// Money that calls were meant to create during the migration, as in `verify`
     #[arg(long = "expect-change", value_name = "ASSET=AMOUNT", value_parser = stepwise_offline::expected_change)]
     expected_changes: Vec<(String, String)>,
+    /// Let the audit take blocks that the nodes have pruned from the history archive in this folder or at s3://BUCKET/PREFIX
+    #[arg(long, value_name = "LOCATION")]
+    archive: Option<String>,
     #[command(flatten)]
     ceiling: CeilingOptions,
     #[command(flatten)]
@@ -78,37 +79,114 @@ impl Runbook {
         if let Some((named, own)) = named.zip(progress.chain_id) {
             ensure!(named == own, "{} is for chain {own}, and not {named}", self.dir.display());
         }
-        progress.aim_at(Hash::of(&code), self.rehearsal.provisional)?;
         progress.chain_id = progress.chain_id.or(named);
-        progress.at_least = self.at_least.or(progress.at_least);
-        progress.accepted.extend_from_slice(&self.rehearsal.accepted);
-        progress.accepted.sort();
-        progress.accepted.dedup();
-        folder.write(steps::NEW_CODE, &code)?;
-        folder.save()?;
-
         let mut run = Run { options: self, folder, code };
-        while let Some(step) = run.folder.progress.next() {
-            note(format_args!("== {step}"));
-            match run.take(step).await {
-                Ok(result) => {
-                    note(text::plain(&result));
-                    run.folder.progress.finish(step, text::plain(&result));
-                    run.folder.save()?;
-                }
-                Err(error) => {
-                    run.folder.progress.stop(step, text::plain(&format!("{error:#}")));
-                    run.folder.save()?;
-                    note(format_args!("next: {}", run.advice()));
-                    return Err(error.context(format!("stopped at {step}")));
-                }
+        run.take_aim().await?;
+        loop {
+            run.catch_up().await?;
+            if run.folder.progress.next().is_none() {
+                return run.report(output).await;
             }
+            run.take_steps().await?;
         }
-        run.report(output)
+    }
+
+    fn aim(&self, code: &[u8]) -> Aim {
+        let when = match (self.height, self.at, self.sign_within) {
+            (Some(Target::At(height)), ..) => Some(format!("--height {height}")),
+            (Some(Target::Ahead(blocks)), ..) => Some(format!("--height +{blocks}")),
+            (_, Some(time), _) => Some(format!("--at {time}")),
+            (.., time) => time.map(|time| format!("--sign-within {}", humantime::format_duration(time))),
+        };
+        let RehearseOptions { rate, seed, recorded, script, threads, block_time, real_time, .. } = &self.rehearsal;
+        let rehearsed_with =
+            format!("{:?}", (rate, seed, recorded.is_some(), script, threads, block_time, real_time));
+        let (provisional, ceiling) = (self.rehearsal.provisional, self.ceiling.get());
+        Aim { code_hash: Hash::of(code), provisional, ceiling, when, rehearsed_with }
     }
 }
 
+/// The folder's motion has ended without its upgrade, for this reason.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Over(String);
+
 impl Run {
+    /// Takes the command line's word wherever no open motion has fixed another.
+    async fn take_aim(&mut self) -> Result<()> {
+        let aim = self.options.aim(&self.code);
+        if let Some(conflict) = self.folder.progress.conflict(&aim) {
+            let Some(Over(cause)) = self.ending().await? else {
+                bail!(
+                    "{conflict}. Run the command as before, or give another --dir. If that motion is pending and \
+                     unwanted, pass `stepwise upgrade cancel`, and run this again"
+                );
+            };
+            note(format_args!("the folder's motion has ended: {}", text::plain(&cause)));
+            let progress = &mut self.folder.progress;
+            progress.stop(progress.next().unwrap_or(Step::Audit), text::plain(&cause));
+            progress.start_over();
+        }
+        let progress = &mut self.folder.progress;
+        if progress.drafted.is_some() && aim.rehearsed_with != progress.aim.rehearsed_with {
+            note("the motion is drafted, so the rehearsal is not repeated with other options");
+        }
+        progress.aim_at(aim);
+        progress.at_least = self.options.at_least.or(progress.at_least);
+        progress.accepted.extend_from_slice(&self.options.rehearsal.accepted);
+        progress.accepted.sort();
+        progress.accepted.dedup();
+        self.folder.write(steps::NEW_CODE, &self.code)?;
+        self.folder.save()
+    }
+
+    /// Has those steps done again that the chain has outdated.
+    async fn catch_up(&mut self) -> Result<()> {
+        let progress = &self.folder.progress;
+        match progress.next() {
+            Some(Step::Check | Step::Rehearsal | Step::Draft) => {
+                if progress.before != Some(Running::on(&self.present().await?)) {
+                    self.folder.progress.start_over();
+                }
+            }
+            next @ (Some(Step::Audit) | None) => {
+                let chain = self.present().await?;
+                let is_audited = next.is_some() || progress.audited == Some(Running::on(&chain));
+                if !is_audited || !matches!(watch(&chain, self.motion()?, None), Outlook::Done(_)) {
+                    self.folder.progress.go_back_to(Step::Watch);
+                }
+            }
+            _ => {}
+        }
+        self.folder.save()
+    }
+
+    async fn take_steps(&mut self) -> Result<()> {
+        while let Some(step) = self.folder.progress.next() {
+            note(format_args!("== {step}"));
+            let error = match self.take(step).await {
+                Ok(result) => {
+                    note(text::plain(&result));
+                    self.folder.progress.finish(step, text::plain(&result));
+                    self.folder.save()?;
+                    continue;
+                }
+                Err(error) => match error.downcast() {
+                    Ok(Over(cause)) => {
+                        self.folder.progress.start_over();
+                        Exit::CheckFailed(cause).into()
+                    }
+                    Err(error) => error,
+                },
+            };
+            self.folder.progress.stop(step, text::plain(&format!("{error:#}")));
+            self.folder.save()?;
+            note(format_args!("next: {}", self.advice()));
+            return Err(error.context(format!("stopped at {step}")));
+        }
+        Ok(())
+    }
+
     /// What to do after a stop, by the step that comes next.
     fn advice(&self) -> &'static str {
         match self.folder.progress.next() {
@@ -119,30 +197,10 @@ impl Run {
                 "no motion is open. Remove the cause, and run this again to draft one"
             }
             Some(Step::Audit) => {
-                "the new code runs. If the audit failed, read audit.txt and \"When something goes wrong\" in the runbook, \
-                 and do not confirm the upgrade. Run this again to repeat the audit"
+                "if the audit failed, read report.txt and \"When something goes wrong\" in the runbook, and do not \
+                 confirm the upgrade. Run this again to repeat the audit"
             }
             _ => "the motion stands, and the chain goes on with it. Deal with the cause, and run this again",
         }
-    }
-
-    /// Writes one report for the auditors, and prints its summary.
-    fn report(&self, output: Output) -> Result<()> {
-        let (folder, progress) = (&self.folder, &self.folder.progress);
-        let (mut document, summary) = (json!(progress), format!("{progress}PASSED"));
-        let mut whole = summary.clone() + "\n";
-        document["passed"] = true.into();
-        for name in REPORTS {
-            document[name] = read_json::<Value>(&folder.path(&format!("{name}.json")), "a report")?;
-            whole += &format!("\n== {name}\n{}", fs::read_to_string(folder.path(&format!("{name}.txt")))?);
-        }
-        folder.write_json("report.json", &document)?;
-        folder.write("report.txt", whole.as_bytes())?;
-        let confirm = "\nThe upgrade was provisional. Once members trust it, the operators pass `stepwise upgrade confirm`.";
-        let (path, confirm) = (folder.path("report.txt"), if progress.provisional { confirm } else { "" });
-        output.print(
-            &document,
-            format_args!("{summary}. The report for the auditors is {}{confirm}", path.display()),
-        )
     }
 }

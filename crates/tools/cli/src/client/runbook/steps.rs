@@ -1,6 +1,6 @@
 //! The runbook's steps. Each calls what its single command calls, and is safe to repeat after a kill.
 
-use super::Run;
+use super::{Over, Run, snapshots::BEFORE};
 use crate::{
     client::{
         motion::{self, Check, Draft, read_module, read_proposal},
@@ -12,25 +12,20 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use std::{collections::BTreeSet, fmt::Display, fs, path::PathBuf, time::SystemTime};
-use stepwise_admin::{
-    runbook::{Drafted, Outlook, Step, blocks_until, first_height, go_or_no_go, watch},
-    snapshot,
-};
+use stepwise_admin::runbook::{Drafted, Outlook, Running, Step, blocks_until, first_height, go_or_no_go, watch};
 use stepwise_chain::Snapshot;
 use stepwise_client::governance::{self, Failure, Tally, Target};
 use stepwise_engine::Runtimes;
-use stepwise_offline::{RehearseOptions, VerifyOptions};
+use stepwise_offline::RehearseOptions;
 use stepwise_types::{
-    Hash, Height,
+    Height,
     api::{Governance, Stage},
     governance::{Approval, Decision, Motion},
 };
 use tokio::task::block_in_place;
 
 pub const NEW_CODE: &str = "new.wasm";
-const RUNNING_CODE: &str = "running.wasm";
-const BEFORE: &str = "before";
-const BACKUP: &str = "backup";
+pub const RUNNING_CODE: &str = "running.wasm";
 const PROPOSAL: &str = "proposal.json";
 const APPROVALS: &str = "approvals";
 
@@ -40,7 +35,6 @@ const SIGNING_BLOCKS: u64 = 100;
 impl Run {
     /// Does a step, and says what came of it.
     pub(super) async fn take(&mut self, step: Step) -> Result<String> {
-        let at_least = self.folder.progress.at_least;
         match step {
             Step::Snapshot => self.save_before().await,
             Step::Check => block_in_place(|| self.check()),
@@ -48,52 +42,11 @@ impl Run {
             Step::Draft => self.draft().await,
             Step::Signatures => self.collect().await,
             Step::Upload => self.upload().await,
-            Step::Readiness => self.follow(|chain, decision| go_or_no_go(chain, decision, at_least)).await,
+            Step::Readiness => self.follow(go_or_no_go).await,
             Step::Backup => self.back_up().await,
-            Step::Watch => self.follow(|chain, decision| watch(chain, decision, at_least)).await,
+            Step::Watch => Ok(tokio::try_join!(self.follow(watch), self.renew_backup())?.0),
             Step::Audit => self.audit().await,
         }
-    }
-
-    async fn save_before(&mut self) -> Result<String> {
-        let mut chain = governance::present(&self.options.connection.for_writing()?).await?;
-        ensure!(
-            !chain.is_migrating(),
-            "a migration is open. Wait for it, or propose a repair with `upgrade propose`"
-        );
-        ensure!(chain.code_hash != Hash::of(&self.code), "the chain runs this module already");
-        loop {
-            let saved = self.save(BEFORE, None).await?;
-            let (state, system) = (saved.state(), saved.state().system());
-            if system.code_hash == chain.code_hash && system.open_migration().is_none() {
-                self.folder.write(
-                    RUNNING_CODE,
-                    &state.code(&system.code_hash)?.context("the snapshot lacks its code")?,
-                )?;
-                self.folder.progress.chain_id = Some(*state.chain_id());
-                return Ok(format!(
-                    "height {} of chain {}, under module {}",
-                    state.height(),
-                    state.chain_id(),
-                    system.code_hash
-                ));
-            }
-            // Nodes may offer a state from just before the last upgrade ended.
-            self.folder.remove(BEFORE)?;
-            chain = self.view(chain.height + 1).await?;
-        }
-    }
-
-    async fn save(&self, name: &str, base: Option<PathBuf>) -> Result<Snapshot> {
-        let (out, connection) = (self.folder.path(name), &self.options.connection);
-        let trust = (self.folder.progress.chain_id, self.options.known.checkpoint);
-        if let Ok(whole) = Snapshot::open(&out, Runtimes::default())
-            && trust.0.is_none_or(|chain| chain == *whole.state().chain_id())
-        {
-            return Ok(whole);
-        }
-        snapshot::save((&connection.for_reading()?, &connection.nodes.clients), trust, base.as_deref(), &out)
-            .await
     }
 
     fn check(&self) -> Result<String> {
@@ -110,7 +63,7 @@ impl Run {
     fn rehearse(&self) -> Result<String> {
         let (given, progress) = (self.options.rehearsal.clone(), &self.folder.progress);
         let options = RehearseOptions {
-            provisional: progress.provisional,
+            provisional: progress.aim.provisional,
             accepted: progress.accepted.clone(),
             scratch: Some(self.scratch()),
             ceiling: self.options.ceiling.get(),
@@ -158,7 +111,7 @@ impl Run {
             check: Check { against: Some(self.folder.path(RUNNING_CODE)), accept: progress.accepted.clone() },
             height: Target::At(height),
             ceiling: options.ceiling.clone(),
-            provisional: progress.provisional,
+            provisional: progress.aim.provisional,
             unsafe_skip_trial: false,
             draft: Draft::to_file(file.clone(), options.connection.clone()),
         };
@@ -191,13 +144,7 @@ impl Run {
         loop {
             let chain = self.view(height).await?;
             height = chain.height + 1;
-            let tally = match self.tally(&proposal.motion, &[]).await {
-                Err(error) if matches!(error.downcast_ref(), Some(Failure::RuledOut(_))) => {
-                    self.folder.progress.go_back_to(Step::Draft);
-                    return Err(error);
-                }
-                tally => tally?,
-            };
+            let tally = self.standing(&proposal.motion).await?;
             if let Some(decision) = tally.decision {
                 let signers = Vec::from_iter(decision.approvals.iter().map(|it| it.0.to_string()));
                 let result = format!("decided at height {} by {}", decision.height, signers.join(", "));
@@ -236,6 +183,37 @@ impl Run {
         }
     }
 
+    /// Where the folder's motion stands. It fails with [`Over`] if that can no longer be decided.
+    async fn standing(&self, motion: &Motion) -> Result<Tally> {
+        let cause = match self.tally(motion, &[]).await.map_err(anyhow::Error::downcast) {
+            Ok(tally) => return Ok(tally),
+            Err(Ok(Failure::RuledOut(cause))) => cause,
+            Err(other) => return Err(other.map_or_else(|error| error, Into::into)),
+        };
+        // It may have been decided and even undone while the command was away. The later steps follow that.
+        let mut chain = self.present().await?;
+        governance::recall(&self.options.connection.for_writing()?, &mut chain, motion.sequence).await?;
+        let decision = chain.decisions.into_iter().find(|it| it.motion == *motion && it.refusal.is_none());
+        let (threshold, approvals) = (chain.threshold, decision.as_ref().ok_or(Over(cause))?.approvals.len());
+        Ok(Tally { motion: motion.hash(), approvals, threshold, decision })
+    }
+
+    /// How the folder's motion has ended, if it has without its upgrade.
+    pub(super) async fn ending(&self) -> Result<Option<Over>> {
+        let decision = match self.folder.progress.decision.clone() {
+            None => match self.standing(&read_proposal(&self.folder.path(PROPOSAL))?.motion).await {
+                Ok(tally) => tally.decision,
+                Err(error) => return error.downcast().map(Some),
+            },
+            known => known,
+        };
+        let Some((decision, before)) = decision.zip(self.folder.progress.before) else { return Ok(None) };
+        Ok(match watch(&self.present().await?, (&decision, before), None) {
+            Outlook::Over(cause) => Some(Over(cause)),
+            _ => None,
+        })
+    }
+
     async fn tally(&self, motion: &Motion, approvals: &[Approval]) -> Result<Tally> {
         patiently(async || {
             Ok(governance::tally(&self.options.connection.for_writing()?, motion, approvals).await?)
@@ -244,7 +222,7 @@ impl Run {
     }
 
     async fn upload(&self) -> Result<String> {
-        let decision = self.decision()?;
+        let (decision, _) = self.motion()?;
         let is_wanted = async || {
             let pending = self.view(decision.height).await?.pending;
             anyhow::Ok(
@@ -264,29 +242,16 @@ impl Run {
         }
     }
 
-    async fn back_up(&self) -> Result<String> {
-        let height = self.folder.progress.drafted.context("the folder has no motion")?.height;
-        if self.view(0).await?.height >= height && !self.folder.path(BACKUP).exists() {
-            return Ok("SKIPPED: the upgrade had begun when the command came to this".to_owned());
-        }
-        let saved = self.save(BACKUP, Some(self.folder.path(BEFORE))).await?.state().height();
-        Ok(format!(
-            "height {saved}{}",
-            if saved < height { "" } else { ", which is AFTER the upgrade began" }
-        ))
-    }
-
     /// Looks at each new block until `judge` has a verdict.
-    async fn follow(&mut self, judge: impl Fn(&Governance, &Decision) -> Outlook) -> Result<String> {
-        let (decision, mut shown) = (self.decision()?.clone(), String::new());
-        let mut height =
-            patiently(async || Ok(governance::present(&self.options.connection.for_writing()?).await?))
-                .await?
-                .height;
+    async fn follow(
+        &self,
+        judge: impl Fn(&Governance, (&Decision, Running), Option<usize>) -> Outlook,
+    ) -> Result<String> {
+        let (motion, mut shown, mut height) = (self.motion()?, String::new(), self.present().await?.height);
         loop {
             let chain = self.view(height).await?;
             height = chain.height + 1;
-            match judge(&chain, &decision) {
+            match judge(&chain, motion, self.folder.progress.at_least) {
                 Outlook::Done(result) => return Ok(result),
                 Outlook::Wait(words) if words == shown => {}
                 Outlook::Wait(words) => {
@@ -297,58 +262,41 @@ impl Run {
                     chain.pending.iter().for_each(|pending| note(text::validators(pending)));
                     bail!(Exit::CheckFailed(cause))
                 }
-                Outlook::Over(cause) => {
-                    self.folder.remove(BACKUP)?;
-                    self.folder.progress.go_back_to(Step::Draft);
-                    bail!(Exit::CheckFailed(cause))
-                }
+                Outlook::Over(cause) => bail!(Over(cause)),
             }
         }
     }
 
-    async fn audit(&self) -> Result<String> {
-        let (nodes, progress) = (&self.options.connection.nodes, &self.folder.progress);
-        let options = VerifyOptions {
-            chain_id: progress.chain_id,
-            scratch: Some(self.scratch()),
-            until: None,
-            expected_changes: self.options.expected_changes.clone(),
-            accepted: progress.accepted.clone(),
-        };
-        // The last block that matters must have its seal.
-        self.view(self.view(0).await?.height + stepwise_offline::UNSEALED_BLOCKS).await?;
-        let sources = (&nodes.for_reading(None)?, nodes.sources());
-        let report = stepwise_offline::verify_to_tip(&self.folder.path(BEFORE), sources, &options).await?;
-        self.keep("audit", &report)?;
-        ensure!(report.passed, Exit::CheckFailed(report.problems.join("; ")));
-        let warnings = String::from_iter(report.warnings.iter().map(|it| format!(". WARNING: {it}")));
-        Ok(format!(
-            "the chain matches the offline reference up to height {}{warnings}",
-            report.checked_height
-        ))
-    }
-
     /// Shows a step's own report, and writes it down.
-    fn keep(&self, name: &str, report: &(impl Serialize + Display)) -> Result<()> {
+    pub(super) fn keep(&self, name: &str, report: &(impl Serialize + Display)) -> Result<()> {
         note(report);
         self.folder.write_json(&format!("{name}.json"), report)?;
         self.folder.write(&format!("{name}.txt"), format!("{report}\n").as_bytes())
     }
 
-    fn scratch(&self) -> PathBuf {
+    pub(super) fn scratch(&self) -> PathBuf {
         self.options.rehearsal.scratch.clone().unwrap_or_else(|| self.folder.scratch())
     }
 
-    fn decision(&self) -> Result<&Decision> {
-        self.folder.progress.decision.as_ref().context("the folder has no decision")
+    /// The folder's decided upgrade, and what the chain ran before it.
+    pub(super) fn motion(&self) -> Result<(&Decision, Running)> {
+        let progress = &self.folder.progress;
+        progress.decision.as_ref().zip(progress.before).context("the folder has no decision")
+    }
+
+    /// The chain with every block that is final now.
+    pub(super) async fn present(&self) -> Result<Governance> {
+        let ask = async || Ok(governance::present(&self.options.connection.for_writing()?).await?);
+        self.of_own_chain(patiently(ask).await?)
     }
 
     /// The chain at this height or later.
-    async fn view(&self, height: Height) -> Result<Governance> {
-        let chain = patiently(async || {
-            Ok(governance::view_from(&self.options.connection.for_writing()?, height).await?)
-        })
-        .await?;
+    pub(super) async fn view(&self, height: Height) -> Result<Governance> {
+        let ask = async || Ok(governance::view_from(&self.options.connection.for_writing()?, height).await?);
+        self.of_own_chain(patiently(ask).await?)
+    }
+
+    fn of_own_chain(&self, chain: Governance) -> Result<Governance> {
         let own = self.folder.progress.chain_id.unwrap_or(chain.chain_id);
         ensure!(
             chain.chain_id == own,
