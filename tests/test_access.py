@@ -1,8 +1,10 @@
 """Who may see what, on the TLS listener and on the plain one."""
 
+import hashlib
 import http.client
 import json
 import os
+import ssl
 import subprocess
 
 import pytest
@@ -391,3 +393,26 @@ def test_a_list_that_vanishes_readmits_nobody_at_the_next_start(net):
     assert status_after_a_start() == 503
     path.write_text("# The bank's spare key was here\n")
     assert status_after_a_start() == 200
+
+
+def test_the_access_log_has_who_read_or_was_refused_what_and_no_payment(net):
+    assert net.ask("bank", "/v1/query", query(SECRET)).status == 403
+    assert net.ask("bank", "/v1/query", query("ours")).status == 200
+    net.ask("bank", "/v1/payments?reference=INV-4711")
+    net.run_as("operator", "snapshot", "save", "--chain-id", net.chain, "--out=logged")
+
+    def logged(kind, who, subject):
+        texts = [path.read_text() for home in net.homes for path in home.glob(f"access-log/{kind}.jsonl")]
+        lines = [json.loads(line) for text in texts for line in text.split("\n")[:-1]]
+        return [it for it in lines if it["who"] == who and any(subject in one for one in it["subjects"])]
+
+    bank = f"member:{net.bank}"
+    refusal = eventually("the refusal", lambda: logged("refusals", bank, f"account account={SECRET}"))[0]
+    certificate = ssl.PEM_cert_to_DER_cert((net.folder / "bank.crt").read_text())
+    assert (refusal["status"], refusal["certificate"]) == (403, hashlib.sha256(certificate).hexdigest())
+    eventually("the read", lambda: logged("reads", bank, "account=ours"))
+    eventually("the download", lambda: logged("governance", "operator", "download of the state"))
+    assert logged("governance", "operator", "approval of motion")
+    # The open motion's call and a memo have the secret too.
+    kept = "".join(path.read_text() for home in net.homes for path in home.glob("access-log/*"))
+    assert "INV-4711" not in kept and SECRET not in kept.replace(f"account={SECRET}", "")

@@ -7,7 +7,9 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -127,6 +129,30 @@ def test_a_devnets_newcomer_gets_the_witness_of_the_validator_that_it_replaces(d
     newcomer = json.loads((devnet.folder / "net/devnet.json").read_text())["nodes"][1]
     assert node(newcomer["api"].rstrip("/"))["voting"]
     assert "node" in json.loads((Path(newcomer["home"]) / "witness.json").read_text())["holder"]
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50, "options": ["--witnesses"]}], indirect=True)
+def test_a_slow_witness_is_named(devnet, machines):
+    witnesses = json.loads((devnet.folder / "net/devnet.json").read_text())["witnesses"]
+    ended = threading.Event()
+
+    def stutter():
+        while not ended.wait(0.01):
+            with frozen(witnesses[0]["pid"]), frozen(witnesses[1]["pid"]):
+                ended.wait(1.6)
+
+    def is_named():
+        return any(it["kind"] == "witness-slow" for it in node(devnet.apis[0])["notices"])
+
+    goes_on(devnet.apis)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(stutter)
+        try:
+            eventually("the notice", is_named)
+            eventually("the check", lambda: not machines.check(devnet.homes[0], "witness-time")["holds"])
+        finally:
+            ended.set()
+    eventually("the notice to end", lambda: not is_named())
 
 
 def an_hour_ahead(folder):

@@ -143,7 +143,7 @@ groups:
           summary: The network has no validator to spare
           runbook: docs/operate/alerts.md#stepwisenomargin
       - alert: StepwisePaymentsSlowed
-        expr: max without (kind) (stepwise_notice{kind=~"payments-slowed"}) == 1
+        expr: max without (kind) (stepwise_notice{kind=~"payments-slowed|witness-slow"}) == 1
         for: 5m
         labels: {severity: warning}
         annotations:

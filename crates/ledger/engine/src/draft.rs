@@ -124,6 +124,11 @@ impl Draft {
         Self { honest_room: self.parent.limits().calls, ..self }
     }
 
+    /// Why a call of the operators would not succeed in this block, if it would not. Nothing is kept.
+    pub fn refusal_of(&self, call: &str) -> Result<Option<String>, Fault> {
+        self.execution(self.last(), self.parent.header().time_ms, None)?.refusal_of(call)
+    }
+
     /// The state that it builds on.
     pub fn parent(&self) -> &State {
         &self.parent

@@ -23,7 +23,7 @@ use stepwise_types::{
     limits::{MAX_GOVERNANCE_BYTES, MAX_GOVERNANCE_MESSAGES},
     receipts_hash,
 };
-use stepwise_vm::{Block, Runtime};
+use stepwise_vm::{Block, Runtime, Signer};
 
 pub(crate) struct Execution<'a> {
     parent: &'a State,
@@ -127,6 +127,15 @@ impl<'a> Execution<'a> {
         self.messages += 1;
         self.message_bytes = bytes;
         Ok(Ok(()))
+    }
+
+    /// Why a call of the operators would not succeed here, if it would not.
+    pub fn refusal_of(mut self, call: &str) -> Result<Option<String>, Fault> {
+        Ok(match self.calls.run_alone(Signer::Operators, call)? {
+            Ok(Outcome::Succeeded) => None,
+            Ok(Outcome::Failed(reason)) => Some(reason),
+            Err(deferred) => Some(deferred.to_string()),
+        })
     }
 
     /// Starts a leader's block with its scheduled calls, and gives their messages. They leave half the weight.

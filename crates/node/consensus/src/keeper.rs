@@ -1,7 +1,7 @@
 //! Runs the signer against its witness.
 
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 use stepwise_host::Host;
 use stepwise_signer::{Signer, Trouble, Witness, WitnessError, Write};
 use stepwise_types::{Hash, encode};
@@ -13,6 +13,9 @@ const READ_PERIOD: Duration = Duration::from_secs(1);
 /// Between two tries of a witness that does not answer, or that refuses a write.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
+/// The writes whose times show how slow the witness is.
+const TIMED_WRITES: usize = 16;
+
 /// The process's signer, and the only task that talks to its witness.
 pub struct Keeper {
     host: Host,
@@ -22,19 +25,26 @@ pub struct Keeper {
     work: Notify,
     /// Fires when the witness has answered or failed.
     answers: watch::Sender<()>,
+    write_times: Mutex<VecDeque<Duration>>,
 }
 
 impl Keeper {
     pub fn start(host: &Host, mut signer: Signer, witness: Arc<dyn Witness>) -> Arc<Self> {
         signer.set_unreleased(witness.unreleased());
         let (signer, work, answers) = (Mutex::new(signer), Notify::new(), watch::Sender::default());
-        let keeper = Arc::new(Self { host: host.clone(), witness, signer, work, answers });
+        let keeper = Arc::new(Self { host: host.clone(), witness, signer, work, answers, write_times: Mutex::default() });
         host.spawn("witness", keeper.clone().run());
         keeper
     }
 
     pub fn is_remote(&self) -> bool {
         self.witness.is_remote()
+    }
+
+    /// How long the witness took to record a vote, on average over the last few. One stall does not count.
+    pub fn write_time(&self) -> Option<Duration> {
+        let times = self.write_times.lock();
+        (times.iter().sum::<Duration>() - *times.iter().max()?).checked_div(times.len() as u32 - 1)
     }
 
     pub fn read<T>(&self, read: impl FnOnce(&Signer) -> T) -> T {
@@ -83,7 +93,10 @@ impl Keeper {
     }
 
     async fn write(&self, write: Write) {
-        match self.ask(|| self.witness.swap(write.expected.as_ref(), Some(&write.new))).await {
+        let start = self.host.elapsed();
+        let answer = self.ask(|| self.witness.swap(write.expected.as_ref(), Some(&write.new))).await;
+        self.note_write_time(self.host.elapsed().saturating_sub(start));
+        match answer {
             Ok(()) => self.signer.lock().written(write),
             Err(WitnessError::Lost) => self.signer.lock().refused(),
             Err(_) => {
@@ -91,6 +104,12 @@ impl Keeper {
                 self.fetch().await;
             }
         }
+    }
+
+    fn note_write_time(&self, time: Duration) {
+        let mut times = self.write_times.lock();
+        times.push_front(time);
+        times.truncate(TIMED_WRITES);
     }
 
     async fn fetch(&self) {

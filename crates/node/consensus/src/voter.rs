@@ -176,6 +176,12 @@ impl Voter {
         self.post.gate.keeper.read(Signer::word_refusal)
     }
 
+    /// How long its witness has lately taken to record a vote, if that is on another machine.
+    pub fn witness_time(&self) -> Option<std::time::Duration> {
+        let keeper = &self.post.gate.keeper;
+        keeper.write_time().filter(|_| keeper.is_remote())
+    }
+
     /// Where the validator stands.
     pub fn status(&self) -> Status {
         let Post { committee, gate, pacer, progress, attendance, .. } = &*self.post;

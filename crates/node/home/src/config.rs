@@ -52,6 +52,8 @@ pub struct Config {
     pub requests_per_second: Option<NonZeroU32>,
     /// Whether the log is one JSON object a line. By default it is text.
     pub log_json: Option<bool>,
+    /// The most disk that the access log takes, in MiB, if not [`Config::ACCESS_LOG_MIB`]. Zero turns it off.
+    pub access_log_mib: Option<u64>,
     /// Each validator's `host:port`, by its identity.
     pub peers: BTreeMap<PublicKey, String>,
 }
@@ -59,6 +61,9 @@ pub struct Config {
 impl Config {
     /// Twice the highest load that a node is built for, sent singly through one proxy.
     pub const REQUESTS_PER_SECOND: NonZeroU32 = NonZeroU32::new(30_000).expect("it is above zero");
+
+    /// It has some hours of a thousand reads a second.
+    pub const ACCESS_LOG_MIB: u64 = 512;
 
     /// Where this machine can listen for peers. `[::]` means every address, also on a machine without IPv6.
     pub fn listen_here(&self) -> SocketAddr {
@@ -99,6 +104,7 @@ impl Default for Config {
             threads: 0,
             requests_per_second: None,
             log_json: None,
+            access_log_mib: None,
             peers: BTreeMap::new(),
         }
     }

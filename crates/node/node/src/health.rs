@@ -200,6 +200,8 @@ pub struct Health {
     pub peers: usize,
     /// The validators, itself included, that have said that they have a remote witness.
     pub remotely_witnessed: usize,
+    /// How long its remote witness has lately taken to record a vote.
+    pub witness_time: Option<Duration>,
     /// Why an operator's word for its home would not count now.
     pub vouch_refusal: Option<String>,
     /// The validators that it has a link to, even before it takes part in consensus.

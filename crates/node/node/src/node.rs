@@ -126,6 +126,7 @@ impl Node {
             view: voting.view(),
             epoch: state.map_or_else(|| Epoch::first(&env.genesis).into(), |state| state.epoch().clone()),
             peers: voting.peers(),
+            witness_time: voting.voter().and_then(|voter| voter.witness_time()),
             remotely_witnessed: voting.remotely_witnessed(),
             connected: self.0.leave.links(),
             voters: laggards.voters(),

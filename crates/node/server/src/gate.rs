@@ -71,11 +71,12 @@ pub fn around(router: Router<Arc<App>>, app: &Arc<App>, lanes: &Lanes, hosts: Ho
     router.layer(middleware::from_fn_with_state(gate, pass)).with_state(app.clone())
 }
 
-async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Response {
+async fn pass(State(gate): State<Arc<Gate>>, mut request: Request, next: Next) -> Response {
     let known = request.extensions().get::<Viewer>().zip(request.extensions().get::<Origin>());
     let (&viewer, &origin) = known.expect("its connection has named both");
     let matched = request.extensions().get::<MatchedPath>().cloned();
     let route = matched.as_ref().map_or("other", MatchedPath::as_str);
+    let mut visit = gate.app.access_log.visit(&mut request, route, (viewer, origin.address));
     let audience = audience(request.method(), route);
     let allowed = gate.hosts.check(request.headers()).and_then(|()| viewer.belongs_to(audience));
     let peer = request.extensions().get::<Arc<Peer>>().filter(|_| allowed.is_ok()).cloned();
@@ -118,6 +119,7 @@ async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Re
     if is_script {
         response.headers_mut().remove(header::WWW_AUTHENTICATE);
     }
+    visit.status = Some(response.status());
     gate.app.metrics.count_answer(route.to_owned(), response.status().as_u16());
     response
 }

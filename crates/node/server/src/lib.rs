@@ -36,7 +36,7 @@ mod views;
 mod voters;
 mod witness;
 
-pub use access::Tls;
+pub use access::{AccessLog, Tls};
 pub use witness::{Desk, serve_witness};
 
 use access::{Door, Sent, Token};
@@ -74,6 +74,8 @@ pub struct Options {
     pub token: Option<String>,
     /// The TLS listener, and its certificates.
     pub tls: Option<(TcpListener, Arc<Tls>)>,
+    /// Where requests are recorded.
+    pub access_log: Arc<AccessLog>,
     /// The requests of each kind that one address may make in a second.
     pub requests_per_second: NonZeroU32,
     /// The public names by which clients may address the plain listener.
@@ -96,6 +98,7 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
         listener,
         token,
         tls,
+        access_log,
         requests_per_second,
         hosts,
         names,
@@ -112,6 +115,7 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
         names,
         identity,
         desk,
+        access_log: access_log.clone(),
         sent: Sent::default(),
         recent: Recent::default(),
         earlier: Default::default(),
@@ -154,6 +158,7 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
     let door = token.map_or(Door::Open, |secret| Door::Token(Token::new(&secret)));
     let plain = connections::accept(listener, door, site(hosts), limit);
     tokio::join!(
+        access_log.follow(),
         earlier::follow(&app),
         recent::follow(&app),
         payments::follow(&app),
@@ -169,6 +174,7 @@ struct App {
     node: Node,
     names: Names,
     identity: Option<SecretKey>,
+    access_log: Arc<AccessLog>,
     sent: Sent,
     desk: Desk,
     recent: Recent,

@@ -148,6 +148,7 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
         connected_peers: health.peers,
         carries: health.carries,
         remotely_witnessed: health.remotely_witnessed,
+        witness_ms: health.witness_time.map(|time| time.as_millis() as u64),
         vouch_refusal: health.vouch_refusal,
         pool_transactions: health.pool_transactions,
         pool: health.pool,

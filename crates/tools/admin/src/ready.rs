@@ -82,6 +82,7 @@ impl Expected {
             format!("version {}: {state}", node.version),
         ));
         if node.identity.is_some() {
+            checks.extend(witness_time(home, &node));
             checks.extend(node.voting.then(|| power_cut(&node)));
             checks.extend(voting(&node, may_stop::ask(home, client, &node, true).await?));
         }
@@ -142,6 +143,12 @@ async fn witness(home: &Home) -> anyhow::Result<Check> {
         None => format!("this machine's memory holds {held}"),
     };
     Ok(check("witness", true, detail))
+}
+
+fn witness_time(home: &Home, node: &NodeStatus) -> Option<Check> {
+    let (url, time) = (without_login(home.config().witness.as_ref()?), node.witness_ms?);
+    let detail = format!("{url} takes {time} ms to record a vote, and each block waits for two or three");
+    Some(check("witness-time", node.slow_witness_ms().is_none(), detail))
 }
 
 /// Either answer is safe, so neither fails. A validator knows only of the peers that it has heard in a roll call.

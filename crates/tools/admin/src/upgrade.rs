@@ -1,6 +1,7 @@
 //! What is checked before an upgrade is proposed.
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, stream::FuturesUnordered};
 use std::time::Duration;
 use stepwise_author::Chain;
 use stepwise_client::{
@@ -93,6 +94,18 @@ fn outline(chain: &Governance) -> Chain {
 /// The height of the provisional upgrade that enacting `action` would make final. Of a repair, only its module tells.
 pub fn way_back_closed_by(chain: &Governance, action: &Action, module: Option<&Manifest>) -> Option<Height> {
     chain.way_back_closed_by(action, module.is_some_and(|it| outline(chain).loss_of_way_back(it).is_some()))
+}
+
+/// Why the chain would not carry out this action if it were decided now. It rests on one node's word, so it only warns.
+pub async fn foreseen_refusal(nodes: &Nodes, chain: &Governance, action: &Action) -> Option<String> {
+    match action {
+        Action::Call(call) => {
+            let mut asked = FuturesUnordered::from_iter(nodes.clients().iter().map(|it| it.refusal_of(call)));
+            asked.by_ref().filter_map(|answer| std::future::ready(answer.ok())).next().await?
+        }
+        Action::Lift(_) if chain.held_calls.is_none() => Some("no calls are suspended".to_owned()),
+        _ => None,
+    }
 }
 
 /// The proposal of the open or lately decided motion with this hash. No node can pass off another, since it is hashed here.

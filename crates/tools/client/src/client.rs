@@ -340,6 +340,13 @@ impl Client {
         Ok(accepted.id)
     }
 
+    /// Why this node says that a call of the operators would not succeed now.
+    pub async fn refusal_of(&self, call: &str) -> Result<Option<String>, Error> {
+        let draft = stepwise_types::api::DraftCall { call: call.to_owned() };
+        let check: stepwise_types::api::CallCheck = self.json(self.post("/v1/governance/check", &draft)).await?;
+        Ok(check.refusal)
+    }
+
     /// Open motions, the pending upgrade and the latest decisions.
     pub async fn governance(&self) -> Result<Governance, Error> {
         let chain: Governance = self.json(self.get("/v1/upgrade")).await?;

@@ -10,7 +10,7 @@ use stepwise_home::{Config, Home};
 use stepwise_host::{Host, HostConfig};
 use stepwise_lifecycle::FailedRuns;
 use stepwise_node::{Node, Role, Upstream, Validator, give_way_to_blocks};
-use stepwise_server::{Options, Tls};
+use stepwise_server::{AccessLog, Options, Tls};
 use stepwise_types::Height;
 use stepwise_witness::Custody;
 use tokio::{
@@ -87,10 +87,13 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
         let desk = witness::desk(home, &node, custody.clone())?;
         let role = role(&host, home, custody).await?;
         tracing::info!(%api, chain = %node.chain_id(), "started");
+        let log_mib = home.config().access_log_mib.unwrap_or(Config::ACCESS_LOG_MIB);
+        let access_log = AccessLog::new(home.dir().join("access-log"), log_mib.saturating_mul(1 << 20));
         let options = Options {
             listener,
             token,
             tls,
+            access_log: access_log.clone(),
             requests_per_second: home.config().requests_per_second.unwrap_or(Config::REQUESTS_PER_SECOND),
             hosts: home.config().api_hosts.clone(),
             names: home.names()?,
@@ -115,6 +118,9 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
         archive_last_blocks(&node).await;
         tracing::info!("stopped");
         end_soon(0);
+        if let Err(error) = access_log.flush() {
+            tracing::error!(%error, "cannot write the access log");
+        }
         let height = *node.heights().borrow();
         farewell(height)?;
         // Every answer and vote was durable before it left, so there is nothing else to flush or wait for.

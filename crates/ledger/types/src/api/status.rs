@@ -185,6 +185,9 @@ pub enum Condition {
     Halted,
 }
 
+/// A round trip to another continent. A witness that takes no longer is not slow, however short the blocks are.
+const FAR_WITNESS_MS: u64 = 200;
+
 /// The answer of `GET /v1/node`, which a node gives in every condition. It holds no ledger state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
@@ -252,6 +255,9 @@ pub struct NodeStatus {
     /// chain comes back from a power cut unattended. A follower is not told.
     #[serde(default)]
     pub remotely_witnessed: usize,
+    /// How long its remote witness took to record a vote, on average over the last 16 but the slowest. Null without one.
+    #[serde(default)]
+    pub witness_ms: Option<u64>,
     /// Why `node vouch` would fail for this validator now, if it would.
     #[serde(default)]
     pub vouch_refusal: Option<String>,
@@ -275,6 +281,11 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
+    /// The time that its witness takes, if that delays blocks. Each block waits for it two or three times.
+    pub fn slow_witness_ms(&self) -> Option<u64> {
+        self.witness_ms.filter(|time| self.block_time_ms.is_some_and(|block_time| *time > FAR_WITNESS_MS.max(block_time / 5)))
+    }
+
     /// Whether it has halted over a second sealed history. A node of 0.7.0 says so only in words.
     pub fn has_met_fork(&self) -> bool {
         let says_so = |reason: &String| reason.contains("the validators have sealed two histories");

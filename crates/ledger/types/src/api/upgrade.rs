@@ -377,6 +377,21 @@ impl ValidatorReadiness {
     }
 }
 
+/// The request of `POST /v1/governance/check`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DraftCall {
+    /// The JSON text of a call that the operators may pass.
+    pub call: String,
+}
+
+/// Its answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CallCheck {
+    /// Why the call would not succeed in the next block. Null if it would.
+    pub refusal: Option<String>,
+}
+
 /// The answer of `GET /v1/parked`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ParkedItems {

@@ -4,11 +4,13 @@
 //! may use, so a new route is closed until it is added there. A handler that members reach must narrow its answer to
 //! [`Viewer::member`].
 
+mod log;
 mod own;
 mod public;
 mod tls;
 mod token;
 
+pub use log::AccessLog;
 pub use own::Sent;
 pub use public::{public_problem, public_status};
 pub use tls::{Bar, Peer, Tls};
@@ -33,7 +35,7 @@ pub enum Door {
 }
 
 /// Who is asking.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Viewer {
     /// Somebody on the plain listener without its token.
     Stranger,

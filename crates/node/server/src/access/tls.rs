@@ -19,7 +19,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use stepwise_types::api::{Cause, Problem};
+use stepwise_types::{Hash, api::{Cause, Problem}};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::watch,
@@ -67,13 +67,15 @@ struct Keys {
 
 /// The other end of one connection.
 pub struct Peer {
+    /// The SHA-256 of its certificate.
+    pub fingerprint: Hash,
     tls: Arc<Tls>,
     chain: Vec<CertificateDer<'static>>,
     judged: Mutex<Option<(Arc<Files>, Viewer)>>,
 }
 
 /// Why a certificate does not count.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Bar {
     Invalid,
     Withdrawn,
@@ -137,7 +139,7 @@ impl Tls {
         let acceptor = self.current.borrow().keys.acceptor.clone();
         let stream = tokio::time::timeout(HANDSHAKE_TIME, acceptor.accept(stream)).await.ok()?.ok()?;
         let chain = stream.get_ref().1.peer_certificates()?.to_vec();
-        Some((stream, Peer { tls: self, chain, judged: Mutex::default() }))
+        Some((stream, Peer { fingerprint: Hash::of(chain.first()?), tls: self, chain, judged: Mutex::default() }))
     }
 }
 

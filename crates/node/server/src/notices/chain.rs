@@ -139,6 +139,12 @@ impl Chain<'_> {
         )
     }
 
+    /// Whether the latest blocks took half as long again as they should.
+    fn come_slowly(&self) -> bool {
+        let [first, .., last] = self.judged() else { return false };
+        2 * last.time_ms.saturating_sub(first.time_ms) > 3 * (last.height - first.height) * self.status.block_time_ms
+    }
+
     fn slowed(&self) -> Option<Finding> {
         let Payments { now, before } = self.status.payments?;
         let usual_wait = before.and_then(|before| before.wait_ms).unwrap_or(0);
@@ -152,8 +158,10 @@ impl Chain<'_> {
             Kind::PaymentsSlowed.because(format!("{} {own}", words::payments(self.status))).then(
                 match self.status.migration.progress.phase {
                     _ if self.status.held_calls.is_some() => "Calls that the operators hold wait until `stepwise upgrade lift`.",
+                    _ if self.status.node.slow_witness_ms().is_some() => "This validator's witness is slow. Mend that first.",
                     _ if self.status.migration.payments_limited_because.is_some() => "Give the validators' disks more reads a second. Each account is read once, so this eases as the sweep goes on.",
                     Phase::Migrating => "Slow the sweep with `stepwise upgrade pace`, or stop it with `stepwise upgrade pause`.",
+                    _ if self.come_slowly() => "Blocks come too slowly, so validators are the cause. Ask each operator whether their node says \"Slow witness\" or \"Slow\".",
                     _ => "If all validators vote, members send more than blocks hold. The `pool` in `stepwise --json status` names the busiest.",
                 },
             )

@@ -42,6 +42,7 @@ kinds! {
     Correcting, "correcting", Warning, "Correcting";
     CallsHeld, "calls-held", Warning, "Calls held";
     Syncing, "syncing", Warning, "Syncing";
+    WitnessSlow, "witness-slow", Warning, "Slow witness";
     BlocksLate, "blocks-late", Warning, "Blocks late";
     CallsFail, "calls-fail", Warning, "Calls fail";
     CallsOverdue, "calls-overdue", Warning, "Scheduled calls overdue";

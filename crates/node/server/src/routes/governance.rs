@@ -17,7 +17,7 @@ use serde_json::json;
 use stepwise_engine::Fault;
 use stepwise_types::{
     Hash,
-    api::{Accepted, Cause, Governance, ParkedItem, ParkedItems, Problem},
+    api::{Accepted, CallCheck, Cause, DraftCall, Governance, ParkedItem, ParkedItems, Problem},
     governance::{Decision, Message},
 };
 
@@ -33,6 +33,15 @@ pub async fn govern(State(app): Shared, body: Bytes) -> Result<(StatusCode, Json
     let (node, message) = (app.node.clone(), extract::json::<Message>(&body)?);
     let id = app.messages.run(async move { node.govern(message).await }).await??;
     Ok((StatusCode::ACCEPTED, Json(Accepted { id })))
+}
+
+/// Try a call with the operators' authority, before they sign it. Nothing changes
+#[utoipa::path(post, path = "/v1/governance/check", request_body = DraftCall,
+    responses((status = 200, description = "What would become of it", body = CallCheck)))]
+pub async fn check_call(State(app): Shared, body: Bytes) -> Result<Json<CallCheck>, Refusal> {
+    let (DraftCall { call }, state) = (extract::json(&body)?, app.node.serving()?);
+    let refusal = app.system.read(&app.node, move || state.draft()?.refusal_of(&call)).await?;
+    Ok(Json(CallCheck { refusal: refusal.map(stepwise_types::reason::in_words) }))
 }
 
 /// Get the open motions, the pending upgrade, who is ready for it, and the latest decisions

@@ -54,6 +54,9 @@ pub struct Settings {
     /// The requests of each kind that one address may make in a second
     #[arg(long, env = "STEPWISE_REQUESTS_PER_SECOND", value_name = "N")]
     requests_per_second: Option<NonZeroU32>,
+    /// The most disk that the access log takes. 0 turns it off
+    #[arg(long, env = "STEPWISE_ACCESS_LOG_MIB", value_name = "MIB")]
+    access_log_mib: Option<u64>,
     /// Log one JSON object a line
     #[arg(long, env = "STEPWISE_LOG_JSON", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     log_json: Option<bool>,
@@ -81,6 +84,7 @@ impl Settings {
             history_gib: self.history_gib.unwrap_or(file.history_gib),
             threads: self.threads.unwrap_or(file.threads),
             requests_per_second: self.requests_per_second.or(file.requests_per_second),
+            access_log_mib: self.access_log_mib.or(file.access_log_mib),
             log_json: self.log_json.or(file.log_json),
             ..file
         }

@@ -48,6 +48,11 @@ fn marrow_goes_back_in_mid_migration_and_after_it_and_then_forward_for_good() {
     network.status_when(0, "40%", |status| status.migration.permille_done >= 350);
     network.run("devnet pace --dir net --items-per-block 1");
     assert!(refusal(&network, &dollars).contains("until the operators confirm it"));
+    let draft = |network: &Network, out: &str| {
+        let line = format!("upgrade call --out {out} --node {}", network.api(0));
+        network.start(&dollars.replace("devnet call --dir net", &line)).wait().stderr
+    };
+    assert!(draft(&network, "early.json").contains("no effect: the upgrade is provisional"));
     let back = enact(&network, "devnet return --dir net --items-per-block 200");
     assert!((back.code_hash, back.layout, back.provisional) == (v1, 1, None) && back.migration.is_return);
     crash(&mut network, 3);
@@ -70,6 +75,7 @@ fn marrow_goes_back_in_mid_migration_and_after_it_and_then_forward_for_good() {
     // An operator who comes late signs nothing, and sees the decision.
     let [first, late] = [(); 2].map(|()| network.run(&format!("upgrade confirm {operators}")));
     assert_eq!(first["decision"], late["decision"]);
+    assert!(!draft(&network, "late.json").contains("no effect"));
     network.run(&dollars);
     assert!(refusal(&network, "devnet return --dir net").contains("no upgrade is provisional"));
     finished(&network);
