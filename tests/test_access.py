@@ -398,7 +398,8 @@ def test_a_list_that_vanishes_readmits_nobody_at_the_next_start(net):
 def test_the_access_log_has_who_read_or_was_refused_what_and_no_payment(net):
     assert net.ask("bank", "/v1/query", query(SECRET)).status == 403
     assert net.ask("bank", "/v1/query", query("ours")).status == 200
-    net.ask("bank", "/v1/payments?reference=INV-4711")
+    for path in ["/v1/payments?reference=INV-4711", "/v1/payment-ids/INV-4711"]:
+        net.ask("bank", path)
     net.run_as("operator", "snapshot", "save", "--chain-id", net.chain, "--out=logged")
 
     def logged(kind, who, subject):

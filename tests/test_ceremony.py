@@ -8,6 +8,7 @@ from contextlib import ExitStack
 
 import pytest
 from harness import PROGRAM, RUNTIMES, attempt, eventually, fetch, own_ports, running, stepwise
+from stepwise_client import Client, Tls
 
 # The validators that really run. Sixty need a large machine.
 RUNNING = int(os.environ.get("STEPWISE_TEST_VALIDATORS", "5"))
@@ -151,3 +152,43 @@ def test_the_network_runs_upgrades_and_leaks_no_key(tmp_path, count):
     forms = [form for it in secrets for form in (it, it.hex().encode(), str(list(it))[1:-1].encode())]
     contents = ((path, path.read_bytes()) for path in tmp_path.rglob("*") if path.is_file())
     assert {path for path, content in contents if any(form in content for form in forms)} == set(key_files)
+
+
+def test_a_network_gets_tls_and_statements_with_no_edit_by_hand(tmp_path):
+    ceremony, ports = Ceremony(tmp_path, 4), own_ports(6)
+    chain = ceremony.run(*ceremony.assemble(ceremony.cards))["chain_id"]
+    member = ceremony.run("keys", "show", "genesis/keys/0.key")["public"][0]
+    certify = ["keys", "certify", "--authority=ca"]
+    assert "--new-authority" in attempt(*certify, "--role=operator", "--out=x", cwd=tmp_path).stderr
+    ceremony.run(*certify, "--new-authority", "--host=localhost,127.0.0.1", "--out=tls")
+    for again in [["--new-authority", "--role=monitor", "--out=x"], ["--role=monitor", "--out=tls"]]:
+        assert "is not empty" in attempt(*certify, *again, cwd=tmp_path).stderr
+    operator = ceremony.run(*certify, "--role=operator", "--out=operator")
+    bank = ceremony.run(*certify, "--member", member, "--out=bank")
+    wrong = attempt(*ceremony.join(0, "--genesis=genesis", "--tls=bank"), cwd=tmp_path)
+    assert "node.key" in wrong.stderr and not (ceremony.operators[0] / "home").exists()
+
+    def run_as(files, *arguments):
+        names = {"CA": "authority", "CERT": "certificate", "KEY": "key"}
+        variables = {f"STEPWISE_TLS_{kind}": files[name] for kind, name in names.items()}
+        return stepwise(*arguments, cwd=tmp_path, env=os.environ | variables)
+
+    def start(home, api):
+        nodes.enter_context(running([PROGRAM, "node", "--home", home, "--threads=1"], f"{home}.log"))
+        return lambda: fetch(f"http://{api}/readyz")
+
+    urls, api = [f"https://localhost:{port}" for port in ports], f"127.0.0.1:{ports[5]}"
+    tls = [["--tls=tls", f"--tls-api=127.0.0.1:{port}"] for port in ports]
+    with ExitStack() as nodes:
+        for index in range(4):
+            ceremony.run(*ceremony.join(index, "--genesis=genesis", *tls[index]))
+        for is_ready in [start(own / "home", it) for own, it in zip(ceremony.operators, ceremony.apis)]:
+            eventually("a validator", is_ready)
+        follow = ["node", "follow", "--home=follower", "--upstream", urls[0], "--chain-id", chain]
+        run_as(operator, *follow, "--statements", "--api", api, *tls[4])
+        eventually("the follower", start(tmp_path / "follower", api))
+        call = json.dumps({"open": {"account": "ours"}})
+        sent = run_as(bank, "tx", "send", call, "--key=genesis/keys/0.key", "--node", urls[1])
+        assert sent["id"] in json.dumps(run_as(bank, "payment", "--id", sent["id"], "--node", urls[4]))
+        files = Tls(*(tmp_path / bank[name] for name in ["certificate", "key", "authority"]))
+        assert Client(urls[:4], chain, tls=files, min_height=sent["height"]).account("ours").value

@@ -94,7 +94,7 @@ def test_it_follows_an_upgrade_and_shows_each_state_in_its_own_way(devnet, page)
     expect(page.locator("#done")).to_have_text(f"{migration['swept']:,} of {migration['total']:,} items")
     expect(page.locator("#left")).to_have_text("paused: the operators paused it")
     devnet.run("upgrade", "hold", "--kind=transfer", OPERATORS)
-    looks.append(look(page, "Calls held", "calls of kind transfer"))
+    looks.append(look(page, "Calls suspended", "calls of kind transfer"))
     devnet.run("upgrade", "lift", OPERATORS)
 
     stop(devnet.homes[1])

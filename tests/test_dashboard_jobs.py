@@ -308,7 +308,7 @@ def test_a_members_certificate_shows_the_chain_and_its_own_payments_alone(net):
         finds(page, "absent", "Your certificate shows no account with this id")
         finds(page, net.secret["id"], "knows of no such payment that you may see")
         net.run("upgrade", "hold", "--kind=open", OPERATORS)
-        expect(page.locator("#banner")).to_contain_text("the operators hold calls of kind open")
+        expect(page.locator("#banner")).to_contain_text("the operators suspend calls of kind open")
         net.run("upgrade", "lift", OPERATORS)
 
 

@@ -39,23 +39,22 @@ def dead_paths(_, text):
 
 @cache
 def usage(command):
-    """Gives a command's subcommands and its help."""
-    text = attempt(*command, "--help").stdout
-    return re.findall(r"^  (\S+)", text.partition("Commands:\n")[2].partition("\n\n")[0], re.MULTILINE), text
+    """Gives a command's help, which is empty if there is no such command. The help does not list every command."""
+    return attempt("help", *command).stdout
 
 
 def dead_commands(_, text):
     for line in re.findall(r"(?:^ *|`|\(|&& )stepwise ([^`|&#\n]*)", text.replace("\\\n", ""), re.MULTILINE):
         command, has_options = (), False
         for word in re.sub(r"\$\([^)]*|'.*?'", "", line).split():
-            subcommands, described = usage(command)
-            if word in subcommands:
-                command += (word,)
-            elif option := re.match(r"\[?(--[\w-]+)", word):
+            has_subcommands = "<COMMAND>" in usage(command)
+            if option := re.match(r"\[?(--[\w-]+)", word):
                 has_options = has_options or bool(command)
-                if not re.search(rf"{option[1]}(?![\w-])", described):
+                if not re.search(rf"{option[1]}(?![\w-])", usage(command)):
                     yield f"{' '.join(command)} {option[1]}"
-            elif subcommands and not has_options:
+            elif has_subcommands and usage((*command, word)):
+                command += (word,)
+            elif has_subcommands and not has_options:
                 yield " ".join([*command, word])
 
 

@@ -161,7 +161,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: The operators hold calls
+          summary: The operators suspend calls
           runbook: docs/operate/alerts.md#stepwisecallsheld
       - alert: StepwiseChangeLapsed
         expr: max without (kind) (stepwise_notice{kind=~".*-lapsed"}) == 1

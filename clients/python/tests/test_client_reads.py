@@ -62,7 +62,7 @@ def test_only_a_null_result_is_absent(nodes, fault):
 def test_a_bad_query_is_not_retried(nodes):
     nodes[0].faults[QUERY] = problem(400, "bad-query")
     with pytest.raises(Refused, match="bad-query"):
-        connect(nodes, witnesses=1).query({"nonsense": {}})
+        connect(nodes, agreeing=1).query({"nonsense": {}})
 
 
 @pytest.mark.parametrize(

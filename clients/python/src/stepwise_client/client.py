@@ -31,9 +31,9 @@ class Client:
     left for the next. No read is older than `min_height`, or from a history that lacks the block `seen`.
     `tls` is for https URLs, and a node's token goes in its URL, as in `http://:TOKEN@127.0.0.1:7700`.
 
-    It checks no validator's signature. An outcome, a read or a checkpoint counts once `witnesses` nodes agree:
+    It checks no validator's signature. An outcome, a read or a checkpoint counts once `agreeing` nodes agree:
     by default more than a third of `urls`, and both of two. With `trust_either`, one of two may show a success or a read
-    while the other is out of service, and could fake it.
+    while the other is out of service, and could fake it. `witnesses` is the former name of `agreeing`.
     """
 
     def __init__(
@@ -47,6 +47,7 @@ class Client:
         seen: str = NOTHING_SEEN,
         tls: Tls | None = None,
         http: urllib3.PoolManager | None = None,
+        agreeing: int | None = None,
         witnesses: int | None = None,
         trust_either: bool = False,
     ) -> None:
@@ -61,7 +62,7 @@ class Client:
             min_height,
             seen,
             http or (TlsPool(tls, maxsize=32) if tls else urllib3.PoolManager(maxsize=32)),
-            witnesses,
+            witnesses if agreeing is None else agreeing,
             trust_either,
         )
         self.statements = Statements(self._nodes, timeout)

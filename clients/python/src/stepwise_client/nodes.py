@@ -157,7 +157,7 @@ class Nodes:
         self._nodes = [_Node(url, login) for url, login in dict(map(split_login, urls)).items()]
         self.witnesses = len(self._nodes) // 3 + 1 if witnesses is None else witnesses
         if not 1 <= self.witnesses <= len(self._nodes):
-            raise ValueError("witnesses must be from 1 to the number of nodes")
+            raise ValueError("agreeing must be from 1 to the number of nodes")
         self.deciding = 2 if witnesses is None and len(self._nodes) == 2 else self.witnesses
         self._trusts_either = trust_either
         self._fewest_deciding = self.witnesses if trust_either else self.deciding

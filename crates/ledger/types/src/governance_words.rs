@@ -67,10 +67,10 @@ impl Action {
             Self::Capacity(terms) => {
                 format!("size blocks for {} transfers a second from height {}", terms.capacity, terms.height)
             }
-            Self::Hold(None) => "hold all calls".to_owned(),
-            Self::Hold(Some(kind)) => format!("hold the calls of kind {kind}"),
-            Self::Lift(None) => "lift every hold on calls".to_owned(),
-            Self::Lift(Some(kind)) => format!("lift the hold on calls of kind {kind}"),
+            Self::Hold(None) => "suspend all calls".to_owned(),
+            Self::Hold(Some(kind)) => format!("suspend the calls of kind {kind}"),
+            Self::Lift(None) => "lift every suspension of calls".to_owned(),
+            Self::Lift(Some(kind)) => format!("lift the suspension of calls of kind {kind}"),
             Self::Correct(terms) => format!(
                 "correct the migration of height {} as code {} converts, by the {} calls with root {}",
                 terms.enactment_height, terms.code_hash, terms.calls, terms.root

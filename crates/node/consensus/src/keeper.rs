@@ -32,7 +32,14 @@ impl Keeper {
     pub fn start(host: &Host, mut signer: Signer, witness: Arc<dyn Witness>) -> Arc<Self> {
         signer.set_unreleased(witness.unreleased());
         let (signer, work, answers) = (Mutex::new(signer), Notify::new(), watch::Sender::default());
-        let keeper = Arc::new(Self { host: host.clone(), witness, signer, work, answers, write_times: Mutex::default() });
+        let keeper = Arc::new(Self {
+            host: host.clone(),
+            witness,
+            signer,
+            work,
+            answers,
+            write_times: Mutex::default(),
+        });
         host.spawn("witness", keeper.clone().run());
         keeper
     }

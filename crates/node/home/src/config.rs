@@ -39,6 +39,9 @@ pub struct Config {
     pub upstream: Vec<String>,
     /// Whether to keep snapshots for audits in `archive/`, and every block too unless `history_archive` has those.
     pub archive: bool,
+    /// The manual's name for `archive`. [`Config::parse`] moves it there, where earlier releases look.
+    #[serde(skip_serializing)]
+    pub for_audits: bool,
     /// Whether to index every posting, for statements.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub statements: bool,
@@ -76,7 +79,8 @@ impl Config {
 
     /// Reads `config.toml`. A line added at its end lands in the table of peers, so the error explains that.
     pub fn parse(text: &str) -> Result<Self, String> {
-        toml::from_str(text).map_err(|error: toml::de::Error| {
+        let merged = |it: Self| Self { archive: it.archive || it.for_audits, for_audits: false, ..it };
+        toml::from_str(text).map(merged).map_err(|error: toml::de::Error| {
             let above = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
             let hint = "Every line under [peers] is IDENTITY = \"host:port\". Put other settings above it";
             format!("{error}{}", if above.contains("[peers]") { hint } else { "" }).trim_end().to_owned()
@@ -98,6 +102,7 @@ impl Default for Config {
             keep_protocol: false,
             upstream: Vec::new(),
             archive: false,
+            for_audits: false,
             statements: false,
             history_archive: None,
             history_gib: Retention::default().max_bytes >> 30,

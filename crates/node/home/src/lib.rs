@@ -249,7 +249,7 @@ impl Home {
         if self.config.archive || self.config.history_archive.is_some() || !self.config.upstream.is_empty() {
             return refuse(
                 CONFIG,
-                "`history_archive`, `archive` and `upstream` are for followers".to_owned(),
+                "`history_archive`, `for_audits` (or `archive`) and `upstream` are for followers".to_owned(),
             );
         }
         Ok(())

@@ -113,7 +113,7 @@ pub enum Refused {
     #[error("no upstream node has confirmed it")]
     Unconfirmed,
     /// The operators hold all calls or those of this kind, or the module's totals cannot be checked. Retryable.
-    #[error("such calls are held; the status says why")]
+    #[error("such calls are suspended; the status says why")]
     Held,
     /// Retryable.
     #[error(transparent)]

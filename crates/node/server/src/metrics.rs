@@ -97,7 +97,11 @@ fn register_node(registry: &mut Registry, node: &NodeStatus) {
         ("validator", "Whether it is a validator, not a follower", flag(node.identity.is_some())),
         ("voting", "Whether it signs votes", flag(node.voting)),
         ("may_stop", "Whether the chain can spare it", flag(node.verdict().may_stop)),
-        ("witness_seconds", "How long its remote witness takes for a vote", Some(seconds(node.witness_ms.unwrap_or(0)))),
+        (
+            "witness_seconds",
+            "How long its remote witness takes for a vote",
+            Some(seconds(node.witness_ms.unwrap_or(0))),
+        ),
         ("finalized_height", "The last block on its disk", count(node.applied_height)),
         ("lag_blocks", "Finalized blocks that it has not applied", count(node.lag_blocks)),
         ("last_block_age_seconds", "Time since it applied a block", node.since_last_block_ms.map(seconds)),

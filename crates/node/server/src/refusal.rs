@@ -87,7 +87,10 @@ impl From<Refused> for Refusal {
             ),
             Refused::Held => Problem {
                 retry_after: Some(5),
-                ..Problem::new(Cause::Held, "nothing was taken; send the same bytes once the hold is lifted")
+                ..Problem::new(
+                    Cause::Held,
+                    "nothing was taken; send the same bytes once the suspension is lifted",
+                )
             },
             Refused::Unavailable(unavailable) => return unavailable.into(),
         })

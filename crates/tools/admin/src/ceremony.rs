@@ -1,6 +1,7 @@
 //! Founds a network, or joins one, without any private key leaving its operator's machine.
 
 use crate::{
+    certificates::Listener,
     files::{read_json, read_list, write_json},
     founding::Terms,
     seeding::{check_genesis, open_genesis, seed},
@@ -88,6 +89,8 @@ pub struct Seat {
     /// The key that `node witness` printed for it
     #[arg(long, value_name = "HEX", requires = "witness")]
     witness_key: Option<PublicKey>,
+    #[command(flatten)]
+    listener: Listener,
 }
 
 /// Writes an operator's keys and card. The validator's first mark stays in this machine's memory. It makes the
@@ -151,7 +154,10 @@ impl Seat {
             witness_key: self.witness_key,
             ..Config::default()
         };
-        let home = Home::create(&self.home, &config, genesis, Some(&home::read_keys(&self.keys)?))?;
+        let keys = home::read_keys(&self.keys)?;
+        let home = self
+            .listener
+            .set_up(config, |config| Ok(Home::create(&self.home, config, genesis, Some(&keys))?))?;
         home.take_token(&self.keys)?;
         let has_mark = pass_first_mark(&self.keys, &home)?;
         Ok((home, has_mark))
@@ -196,8 +202,10 @@ impl Check {
                     it.params.epoch_blocks,
                 )
             };
-            let differs =
-                format!("the charter has other accounts, code, members or holds than {}", dir.display());
+            let differs = format!(
+                "the charter has other accounts, code, members or suspended calls than {}",
+                dir.display()
+            );
             let accounts = open_genesis(dir)?;
             ensure!(founding(accounts.genesis()) == founding(&genesis), fault(differs));
             check_genesis(&accounts)?;

@@ -35,7 +35,7 @@ fn check_kind(code: &Runtime, kind: &str) -> Result<()> {
     let refusal = code.instance()?.prepare(&json!({ kind: {} }).to_string())?.result.err();
     if let Some(reason) = refusal.map(|it| it.to_string()).filter(|it| it.contains("unknown name")) {
         bail!(
-            "this would hold nothing, since the running code has no such call ({reason}). To hold a kind that an upgrade \
+            "this would suspend nothing, since the running code has no such call ({reason}). To suspend a kind that an upgrade \
              will add, give --any-kind"
         );
     }
@@ -46,8 +46,8 @@ fn check_kind(code: &Runtime, kind: &str) -> Result<()> {
 fn check_nesting(code: &Runtime) -> Result<()> {
     ensure!(
         code.manifest().names_kinds || code.hash() == Hash::of(stepwise_offline::MARROW_V1),
-        "the running code does not say which calls contain others, so this hold would miss those inside a batch. \
-         Hold all calls instead, by leaving out --kind"
+        "the running code does not say which calls contain others, so this would miss those inside a batch. \
+         Suspend all calls instead, by leaving out --kind"
     );
     Ok(())
 }

@@ -3,6 +3,7 @@
 pub mod archive;
 pub mod blocks;
 pub mod ceremony;
+pub mod certificates;
 pub mod deploy;
 pub mod differences;
 mod exit;

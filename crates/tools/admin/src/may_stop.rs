@@ -23,7 +23,7 @@ pub async fn decide(home: &Home, client: &Client, witness: Option<&Client>) -> R
         // Several that were removed together still reach each other.
         None if node.identity.is_some() && node.connected_peers + 1 < quorum(node.validators) => {
             leave.reason +=
-                ". It reaches no quorum. If it was removed, name a node that knows with --witness URL";
+                ". It reaches no quorum. If it was removed, name a node that knows with --ask URL";
         }
         None => {}
     }

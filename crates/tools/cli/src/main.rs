@@ -8,6 +8,7 @@ mod arguments;
 mod client;
 mod devnet;
 mod founding;
+mod help;
 mod memory;
 mod node;
 mod offline;
@@ -81,7 +82,7 @@ fn main() -> ExitCode {
 }
 
 fn run() -> ExitCode {
-    let matches = paths::refuse_urls(Cli::command()).try_get_matches();
+    let matches = help::arrange(paths::refuse_urls(Cli::command())).try_get_matches();
     let cli =
         matches.and_then(|it| Cli::from_arg_matches(&it)).unwrap_or_else(|error| hide_login(error).exit());
     // A store keeps its segments open, and a validator has a socket for each peer. If the limit

@@ -343,7 +343,8 @@ impl Client {
     /// Why this node says that a call of the operators would not succeed now.
     pub async fn refusal_of(&self, call: &str) -> Result<Option<String>, Error> {
         let draft = stepwise_types::api::DraftCall { call: call.to_owned() };
-        let check: stepwise_types::api::CallCheck = self.json(self.post("/v1/governance/check", &draft)).await?;
+        let check: stepwise_types::api::CallCheck =
+            self.json(self.post("/v1/governance/check", &draft)).await?;
         Ok(check.refusal)
     }
 

@@ -78,7 +78,7 @@ impl Seen {
         let cause = match seen {
             None => "the file may miss records that calls have rewritten".to_owned(),
             Some(Self { held_after: None, .. }) => {
-                "the file's snapshot did not hold all calls or list their writes".to_owned()
+                "the file's snapshot did not suspend all calls or list their writes".to_owned()
             }
             Some(Self { held_after: Some(last), .. }) if since.iter().all(|it| Self::name(it) != last) => {
                 "the file's snapshot is of another branch, and calls may have run on this one".to_owned()

@@ -129,7 +129,7 @@ pub(crate) enum Deferred {
     Converting(String),
     #[error("it reads the register {0}, which is being built")]
     Building(String),
-    #[error("the operators hold calls of its kind")]
+    #[error("the operators suspend calls of its kind")]
     Held,
     #[error("its weight of {0} does not fit")]
     TooHeavy(u64),

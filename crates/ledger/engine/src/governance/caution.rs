@@ -33,7 +33,7 @@ const MAX_OPERATORS: usize = MAX_VALUE_BYTES / 2 / size_of::<PublicKey>();
 const SMALL_MOTION_BYTES: usize = 256;
 const SMALL_MOTIONS_ROOM: usize = 128 << 10;
 
-const HIDES_CALLS: &str = "the pending code does not say which calls contain others, so a hold on one kind would miss those inside a batch";
+const HIDES_CALLS: &str = "the pending code does not say which calls contain others, so suspending one kind would miss those inside a batch";
 
 /// Whether a valid message is also harmless. `decision` gives each decision that `system` has counted.
 pub(crate) fn caution(
@@ -152,7 +152,8 @@ impl State {
     pub fn obstacle_of_holds(&self) -> Result<Option<String>, Fault> {
         let holds = self.holds();
         let is_missed = !holds.all && !holds.is_empty() && self.pending_code_hides_calls()?;
-        Ok(is_missed.then(|| format!("{HIDES_CALLS}. Lift the hold on single kinds, or hold all calls")))
+        Ok(is_missed
+            .then(|| format!("{HIDES_CALLS}. Lift the suspension of single kinds, or suspend all calls")))
     }
 
     /// Refuses such a hold once the code is on chain, since no validator can take back its report.
@@ -160,7 +161,7 @@ impl State {
         let is_partial =
             matches!(message, Message::Approval(it) if matches!(it.motion.action, Action::Hold(Some(_))));
         Ok(match is_partial && self.pending_code_hides_calls()? {
-            true => Err(Invalid(format!("{HIDES_CALLS}. Hold all calls, or cancel the upgrade"))),
+            true => Err(Invalid(format!("{HIDES_CALLS}. Suspend all calls, or cancel the upgrade"))),
             false => Ok(()),
         })
     }

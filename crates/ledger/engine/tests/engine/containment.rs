@@ -140,7 +140,7 @@ fn a_held_kind_stays_out_of_blocks_inside_a_batch_too() {
     let mut forced = proposal.block;
     forced.body.transactions = calls[2..].to_vec();
     let refusal = chain.state.draft().unwrap().apply(&forced).err();
-    assert!(matches!(refusal, Some(ApplyError::Invalid(reason)) if reason.contains("operators hold")));
+    assert!(matches!(refusal, Some(ApplyError::Invalid(reason)) if reason.contains("operators suspend")));
 
     assert_eq!(chain.decide(Action::Hold(None)), None);
     assert_eq!(chain.propose(0, Vec::new(), calls.to_vec()).set_aside.len(), 3);

@@ -56,7 +56,7 @@ causes! {
     Parked, "parked", 503, "The item waits for a repair of its conversion";
     Converting, "converting", 503, "The account is large, and is being converted";
     Building, "building", 503, "The index or sum is being built, and can be read once the migration has finished";
-    Held, "held", 503, "The operators hold all calls, or those of this kind";
+    Held, "held", 503, "The operators suspend all calls, or those of this kind";
     Queued, "queued", 503, "The transaction waits for its member's turn, and may run";
     AnswerLost, "answer-lost", 503, "The request may have been taken, and the node cannot confirm it";
     Archive, "archive", 503, "The node cannot read that block from its archive";

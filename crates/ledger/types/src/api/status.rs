@@ -283,7 +283,9 @@ pub struct NodeStatus {
 impl NodeStatus {
     /// The time that its witness takes, if that delays blocks. Each block waits for it two or three times.
     pub fn slow_witness_ms(&self) -> Option<u64> {
-        self.witness_ms.filter(|time| self.block_time_ms.is_some_and(|block_time| *time > FAR_WITNESS_MS.max(block_time / 5)))
+        self.witness_ms.filter(|time| {
+            self.block_time_ms.is_some_and(|block_time| *time > FAR_WITNESS_MS.max(block_time / 5))
+        })
     }
 
     /// Whether it has halted over a second sealed history. A node of 0.7.0 says so only in words.

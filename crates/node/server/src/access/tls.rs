@@ -19,7 +19,10 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use stepwise_types::{Hash, api::{Cause, Problem}};
+use stepwise_types::{
+    Hash,
+    api::{Cause, Problem},
+};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::watch,
@@ -107,6 +110,11 @@ impl Tls {
         Ok(Arc::new(Self { folder, note, current: watch::Sender::new(files.into()) }))
     }
 
+    /// Fails unless a listener could use the keys in this folder.
+    pub fn check(folder: &Path) -> io::Result<()> {
+        read_keys(folder).map(drop)
+    }
+
     /// Follows the folder for ever. Keys that are half replaced leave the old ones in use, but while the withdrawn
     /// certificates are unknown, none counts.
     pub(crate) async fn follow(self: Arc<Self>) {
@@ -139,7 +147,10 @@ impl Tls {
         let acceptor = self.current.borrow().keys.acceptor.clone();
         let stream = tokio::time::timeout(HANDSHAKE_TIME, acceptor.accept(stream)).await.ok()?.ok()?;
         let chain = stream.get_ref().1.peer_certificates()?.to_vec();
-        Some((stream, Peer { fingerprint: Hash::of(chain.first()?), tls: self, chain, judged: Mutex::default() }))
+        Some((
+            stream,
+            Peer { fingerprint: Hash::of(chain.first()?), tls: self, chain, judged: Mutex::default() },
+        ))
     }
 }
 

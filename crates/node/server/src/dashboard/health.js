@@ -39,7 +39,7 @@ export function showChain(status) {
     ["Protocol", status.protocol],
     ["Block time", `${count(status.block_time_ms)} ms, with a budget of ${count(status.budget_ms)} ms`],
     ["Chain id", hash(status.chain_id)],
-    ["Calls held", held && `${held.all ? "all" : held.kinds.join(", ")}, since height ${count(held.since)}`],
+    ["Calls suspended", held && `${held.all ? "all" : held.kinds.join(", ")}, since height ${count(held.since)}`],
   ]));
 }
 

@@ -9,9 +9,9 @@ function ownNotice({ answer, hasFailed, problem }, known) {
   const notice = (kind, level, headline, detail, next_step) => ({ kind, level, headline, detail, next_step });
   const held = !hasFailed && answer.held_calls;
   if (held) {
-    return notice("calls-held", "warning", "Calls held",
-      `Since height ${count(held.since)}, the operators hold ${held.all ? "all calls" : `calls of kind ${held.kinds.join(", ")}`}.`,
-      "Ask the operators when they will lift the hold. Reads still work.");
+    return notice("calls-held", "warning", "Calls suspended",
+      `Since height ${count(held.since)}, the operators suspend ${held.all ? "all calls" : `calls of kind ${held.kinds.join(", ")}`}.`,
+      "Ask the operators when they will lift the suspension. Reads still work.");
   }
   if (!hasFailed) return notice("serving", "info", "Serving", "This node is caught up. Only operators see its notices, the validators and the motions.");
   const last = known.answer ? ` It last answered at ${clock(known.time)}, with block ${count(known.answer.applied_height)}.` : "";

@@ -98,7 +98,7 @@ impl Chain<'_> {
             format!("calls of kind {}", words::names(kinds, kinds.len()))
         };
         let detail =
-            format!("Since height {since}, the operators hold {which}. {}", words::payments(self.status));
+            format!("Since height {since}, the operators suspend {which}. {}", words::payments(self.status));
         Some(
             Kind::CallsHeld
                 .because(detail)
@@ -111,7 +111,9 @@ impl Chain<'_> {
         let when = if rules.in_force().holds_unchecked_modules { "Now" } else { "From protocol 6 on," };
         Some(
             Kind::CallsHeld
-                .because(format!("The module's totals cannot be checked. {when} members' calls are held."))
+                .because(format!(
+                    "The module's totals cannot be checked. {when} members' calls are suspended."
+                ))
                 .then("Upgrade to a module that a current SDK has built (docs/upgrade/governance.md)."),
         )
     }
@@ -124,7 +126,7 @@ impl Chain<'_> {
         (now > 2.0 * before + 25.0).then(|| {
             Kind::CallsFail
                 .because(format!("{now:.0}% of calls fail, and {before:.0}% did before the upgrade."))
-                .then("Read their errors with `stepwise feed`. If the new code is at fault, hold them and repair it (docs/upgrade/runbook.md).")
+                .then("Read their errors with `stepwise feed`. If the new code is at fault, suspend them and repair it (docs/upgrade/runbook.md).")
         })
     }
 
@@ -142,7 +144,8 @@ impl Chain<'_> {
     /// Whether the latest blocks took half as long again as they should.
     fn come_slowly(&self) -> bool {
         let [first, .., last] = self.judged() else { return false };
-        2 * last.time_ms.saturating_sub(first.time_ms) > 3 * (last.height - first.height) * self.status.block_time_ms
+        2 * last.time_ms.saturating_sub(first.time_ms)
+            > 3 * (last.height - first.height) * self.status.block_time_ms
     }
 
     fn slowed(&self) -> Option<Finding> {
@@ -157,7 +160,7 @@ impl Chain<'_> {
                 format!("This node refuses {refused_percent:.0}% of calls, and holds back {held_back}.");
             Kind::PaymentsSlowed.because(format!("{} {own}", words::payments(self.status))).then(
                 match self.status.migration.progress.phase {
-                    _ if self.status.held_calls.is_some() => "Calls that the operators hold wait until `stepwise upgrade lift`.",
+                    _ if self.status.held_calls.is_some() => "Calls that the operators suspend wait until `stepwise upgrade lift`.",
                     _ if self.status.node.slow_witness_ms().is_some() => "This validator's witness is slow. Mend that first.",
                     _ if self.status.migration.payments_limited_because.is_some() => "Give the validators' disks more reads a second. Each account is read once, so this eases as the sweep goes on.",
                     Phase::Migrating => "Slow the sweep with `stepwise upgrade pace`, or stop it with `stepwise upgrade pause`.",

@@ -40,7 +40,7 @@ kinds! {
     Stuck, "stuck", Critical, "Stuck";
     CorrectionStopped, "correction-stopped", Critical, "Correction stopped";
     Correcting, "correcting", Warning, "Correcting";
-    CallsHeld, "calls-held", Warning, "Calls held";
+    CallsHeld, "calls-held", Warning, "Calls suspended";
     Syncing, "syncing", Warning, "Syncing";
     WitnessSlow, "witness-slow", Warning, "Slow witness";
     BlocksLate, "blocks-late", Warning, "Blocks late";

@@ -22,7 +22,9 @@ pub fn findings(node: &NodeStatus, abstention: Option<Wait>) -> impl Iterator<It
         .map(|it| Kind::Clocks.because(sentence(it)).then("See \"Clocks\" in docs/operate/operations.md."));
     let witness = node.slow_witness_ms().map(|time| {
         Kind::WitnessSlow
-            .because(format!("This validator's witness takes {time} ms to record a vote, and each vote waits for that."))
+            .because(format!(
+                "This validator's witness takes {time} ms to record a vote, and each vote waits for that."
+            ))
             .then("Check the machine that `witness` names in config.toml, and the network between the two.")
     });
     [condition(node), witness, clocks, node.voters.as_ref().and_then(margin), idle].into_iter().flatten()

@@ -100,7 +100,10 @@ fn routes(requests_per_second: NonZeroU32, lanes: &mut Lanes) -> Routes {
         .merge(lane(SUBMITTING, vec![routes!(submit::submit)]))
         .merge(lane(QUERYING, vec![routes!(ledger::query)]))
         .merge(lane(CHECKING, vec![routes!(ledger::check), routes!(ledger::outcome)]))
-        .merge(lane(PROVING, vec![routes!(proofs::proof), routes!(blocks::seals), routes!(governance::check_call)]))
+        .merge(lane(
+            PROVING,
+            vec![routes!(proofs::proof), routes!(blocks::seals), routes!(governance::check_call)],
+        ))
         .merge(lane(FOLLOWING, following))
         .merge(lane(FEEDING, vec![routes!(feed::feed)]))
         .merge(lane(

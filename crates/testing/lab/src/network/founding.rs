@@ -171,7 +171,7 @@ fn found(
     let params = Params { protocol: plan.protocol.unwrap_or(params.protocol), ..params };
     let accounts = Genesis { members, ..snapshot.genesis().clone() };
     if !accounts.held_calls.is_empty() {
-        eprintln!("The genesis holds {}", accounts.held_calls);
+        eprintln!("The genesis suspends {}", accounts.held_calls);
     }
     let operators = operators.iter().map(SecretKey::public).collect();
     let mut homes = stepwise_admin::founding::found(

@@ -12,7 +12,11 @@ use std::{
     path::{Path, PathBuf},
     time::SystemTime,
 };
-use stepwise_types::{Hash, Height, api::Governance, governance::{Ceiling, Decision}};
+use stepwise_types::{
+    Hash, Height,
+    api::Governance,
+    governance::{Ceiling, Decision},
+};
 
 const PROGRESS: &str = "progress.json";
 const LOCK: &str = "lock";
@@ -175,7 +179,8 @@ impl Progress {
     /// The term of the folder's motion that `aim` contradicts. An option that is left out contradicts none.
     pub fn conflict(&self, aim: &Aim) -> Option<String> {
         let (height, own) = (self.drafted?.height, &self.aim);
-        let is_its_height = |when: &String| Some(when) == own.when.as_ref() || *when == format!("--height {height}");
+        let is_its_height =
+            |when: &String| Some(when) == own.when.as_ref() || *when == format!("--height {height}");
         let term = if aim.code_hash != own.code_hash {
             "another module".to_owned()
         } else if aim.provisional && !own.provisional {
@@ -300,7 +305,8 @@ impl Folder {
     /// Puts one folder in it in the place of another.
     pub fn replace(&self, name: &str, new: &str) -> Result<()> {
         self.remove(name)?;
-        let renamed = fs::rename(self.path(new), self.path(name)).and_then(|()| File::open(&self.dir)?.sync_all());
+        let renamed =
+            fs::rename(self.path(new), self.path(name)).and_then(|()| File::open(&self.dir)?.sync_all());
         renamed.with_context(|| format!("cannot write {}", self.path(name).display()))
     }
 

@@ -1,4 +1,4 @@
-//! `upgrade hold` and `lift`.
+//! `upgrade suspend` and `lift`.
 
 use super::motion::Draft;
 use crate::output::Output;

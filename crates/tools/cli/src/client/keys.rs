@@ -7,6 +7,7 @@ use crate::{
 use anyhow::ensure;
 use serde_json::json;
 use std::{collections::BTreeSet, path::PathBuf};
+use stepwise_admin::certificates::Certify;
 use stepwise_client::{Signer, keys, payment::MemberKey};
 use stepwise_types::{Hash, PublicKey, Signing, api::Member};
 
@@ -38,6 +39,8 @@ pub enum Command {
     Add(Change),
     /// Stop keys from signing for your member, and wait until that is final
     Revoke(Change),
+    /// Issue a TLS certificate for a node, a member or an operator
+    Certify(Certify),
 }
 
 #[derive(clap::Args)]
@@ -101,6 +104,19 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
             let text =
                 format!("wrote {count} to {}; the public keys are in {}", out.display(), list.display());
             output.print(&json!({ "dir": out.to_string_lossy(), "public": public(&keys) }), text)
+        }
+        Command::Certify(certify) => {
+            let [authority, certificate, key] = {
+                let name = certify.run()?;
+                ["ca.crt".to_owned(), format!("{name}.crt"), format!("{name}.key")]
+                    .map(|it| certify.out.join(it))
+            };
+            let text = format!(
+                "wrote {}, which holds a private key. Keep a copy of {}, so that you can withdraw it",
+                certify.out.display(),
+                certificate.display()
+            );
+            output.print(&json!({ "authority": authority, "certificate": certificate, "key": key }), text)
         }
         Command::Show { path } => {
             let public = public(&Signer::read(&path)?);

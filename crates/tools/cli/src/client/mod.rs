@@ -18,7 +18,7 @@ use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make and inspect Ed25519 keys, and change which sign for a member
+    /// Make keys and TLS certificates, and change which keys sign for a member
     #[command(subcommand)]
     Keys(keys::Command),
     /// Sign and send transactions, and ask what became of them

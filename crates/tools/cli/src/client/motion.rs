@@ -12,7 +12,8 @@ use std::{
     path::{Path, PathBuf},
 };
 use stepwise_admin::upgrade::{
-    check_is_proposed, check_is_replaceable, foreseen_refusal, is_rollback, proposal_of, replaced_module, way_back_closed_by,
+    check_is_proposed, check_is_replaceable, foreseen_refusal, is_rollback, proposal_of, replaced_module,
+    way_back_closed_by,
 };
 use stepwise_author::{Refused, Report};
 use stepwise_client::{
@@ -111,7 +112,10 @@ impl Draft {
             }
         };
         if let Some(why) = foreseen_refusal(&self.connection.for_reading()?, &chain, &motion.action).await {
-            note(format_args!("warning: if this were decided now, it would have no effect: {}", text::plain(&why)));
+            note(format_args!(
+                "warning: if this were decided now, it would have no effect: {}",
+                text::plain(&why)
+            ));
         }
         let closes_way_back_from = way_back_closed_by(&chain, &motion.action, self.module.as_ref());
         let mut proposal = Proposal { closes_way_back_from, ..Proposal::new(&chain, motion) };

@@ -103,8 +103,9 @@ pub enum Command {
     /// Draft a motion to let the sweep go on
     Resume(Draft),
     /// Draft a motion to keep members' calls out of blocks, from the next block on
-    Hold(Hold),
-    /// Draft a motion to let held calls run again
+    #[command(alias = "hold")]
+    Suspend(Hold),
+    /// Draft a motion to let suspended calls run again
     Lift(Calls),
     /// Draft a motion to replace the open migration's ceiling
     #[command(group = clap::ArgGroup::new("ceiling").required(true).multiple(true).args(["items_per_block", "steps_per_block", "unlimited"]))]
@@ -158,7 +159,7 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Cancel { change, draft } => return draft.wish(output, |_| Ok(Wish::Cancel(change))).await,
         Command::Pause(draft) => (draft, Action::Pause),
         Command::Resume(draft) => (draft, Action::Resume),
-        Command::Hold(hold) => return hold.run(output).await,
+        Command::Suspend(hold) => return hold.run(output).await,
         Command::Lift(Calls { kind, draft }) => (draft, Action::Lift(kind)),
         Command::Protocol(change) => return change.run(output).await,
         Command::BlockTime { time, height, draft } => {

@@ -83,7 +83,7 @@ fn perform(command: Command, output: Output) -> anyhow::Result<()> {
         format!("{name} at {address}\n  operator   {operator}\n  validator  {}", validator.identity)
     };
     let mut lines: Vec<_> = charter.cards.iter().map(describe).collect();
-    lines.extend((!held_calls.is_empty()).then(|| format!("HELD         {held_calls}")));
+    lines.extend((!held_calls.is_empty()).then(|| format!("SUSPENDED    {held_calls}")));
     lines.extend([
         format!("operators    {}", charter.cards.len()),
         format!("members      {}", members.len()),

@@ -11,6 +11,7 @@ use std::{net::SocketAddr, path::PathBuf};
 use stepwise_admin::snapshot::home_on_history_of;
 use stepwise_admin::{
     ceremony::{self, Seat},
+    certificates::Listener,
     founding::Founding,
     marks::{self, LastWitness},
 };
@@ -75,7 +76,7 @@ pub enum Command {
     /// Write the home of a validator that a motion adds, or has added, to a running chain
     Join(Box<Join>),
     /// Write the home of a follower, which serves clients and does not vote
-    Follow(Follow),
+    Follow(Box<Follow>),
     /// Give a home the names on a charter's cards, which it shows from its next start
     Names {
         /// The node's folder
@@ -116,8 +117,13 @@ pub struct Follow {
     #[arg(long, default_value_t = Config::default().api, value_name = "IP:PORT")]
     api: SocketAddr,
     /// Keep every block and the state before each migration, for an audit
+    #[arg(long, alias = "archive")]
+    for_audits: bool,
+    /// Index every posting, for statements, past balances and the search for payments
     #[arg(long)]
-    archive: bool,
+    statements: bool,
+    #[command(flatten)]
+    listener: Listener,
     /// Copy every block to this folder or s3://BUCKET/PREFIX before pruning it
     #[arg(long, value_name = "LOCATION", value_parser = stepwise_admin::archive::absolute)]
     history_archive: Option<String>,
@@ -142,7 +148,7 @@ pub struct Join {
 pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
     let homes = match command {
         Command::Init(arguments) => init(arguments)?,
-        Command::Follow(arguments) => vec![follow(arguments).await?],
+        Command::Follow(arguments) => vec![follow(*arguments).await?],
         Command::Join(arguments) => vec![join(*arguments).await?],
         Command::Vouch { home, last_witness, outage, settings } => {
             let home = settings.open(&home)?;
@@ -182,8 +188,9 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
             let key = witness_key(&home)?.public();
             validators.into_iter().try_for_each(|identity| Wards::of(&home).admit(identity))?;
             let text = format!(
-                "witness key {key}\nRun it with `stepwise node --home {}`, and set `witness` to its URL and \
-                 `witness_key` to this key in the validator's config.toml.",
+                "witness key {key}\nRun it with `stepwise node --home {}`, and give its URL and this key to \
+                 `ceremony join` or `node join`, as --witness and --witness-key. A home that exists takes them in its \
+                 config.toml.",
                 home.display()
             );
             return output.print(&json!({ "home": home, "api": api, "witness_key": key }), text);
@@ -231,12 +238,15 @@ async fn follow(arguments: Follow) -> anyhow::Result<Home> {
     let config = Config {
         api: arguments.api,
         upstream,
-        archive: arguments.archive,
+        archive: arguments.for_audits,
+        statements: arguments.statements,
         history_archive: arguments.history_archive,
         ..Config::default()
     };
     let create = || {
-        let home = Home::create(&arguments.home, &config, &genesis, None)?;
+        let home = arguments
+            .listener
+            .set_up(config, |config| Ok(Home::create(&arguments.home, config, &genesis, None)?))?;
         stepwise_client::Certificates::from_env().keep_in(home.dir())?;
         Ok(home)
     };

@@ -20,8 +20,8 @@ pub struct MayStop {
     #[arg(long, env = "STEPWISE_HOME", value_name = "DIR")]
     home: PathBuf,
     /// Another node of the chain. A validator that was off at its removal has no peer left that could tell it
-    #[arg(long, value_name = "URL")]
-    witness: Option<Client>,
+    #[arg(long, alias = "witness", value_name = "URL")]
+    ask: Option<Client>,
     #[command(flatten)]
     settings: Settings,
 }
@@ -32,7 +32,7 @@ impl MayStop {
             Leave::no(ONLY_A_WITNESS.to_owned())
         } else {
             let home = self.settings.open(&self.home)?;
-            may_stop::decide(&home, &local_client(&home)?, self.witness.as_ref()).await?
+            may_stop::decide(&home, &local_client(&home)?, self.ask.as_ref()).await?
         };
         let (may_stop, reason) = (leave.may_stop, leave.to_string());
         output.print(&json!({ "may_stop": may_stop, "reason": reason }), &reason)?;

@@ -3,8 +3,10 @@
 use std::{net::SocketAddr, num::NonZeroU32, path::Path};
 use stepwise_home::{Config, Home, HomeError};
 
+pub const HEADING: &str = "Settings (a flag beats the environment, which beats config.toml)";
+
 #[derive(Clone, clap::Args)]
-#[command(next_help_heading = "Settings (a flag beats the environment, which beats config.toml)")]
+#[command(next_help_heading = HEADING)]
 pub struct Settings {
     /// Where the HTTP API listens
     #[arg(long, env = "STEPWISE_API", value_name = "IP:PORT")]
@@ -37,7 +39,10 @@ pub struct Settings {
     )]
     upstream: Option<Vec<String>>,
     /// Keep every block and the state before each migration, on a follower
-    #[arg(long, env = "STEPWISE_ARCHIVE", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+    #[arg(long, env = "STEPWISE_FOR_AUDITS", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+    for_audits: Option<bool>,
+    /// Its name until 0.8.0
+    #[arg(long, hide = true, env = "STEPWISE_ARCHIVE", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     archive: Option<bool>,
     /// Index every posting on a follower, for statements, past balances and the search for payments
     #[arg(long, env = "STEPWISE_STATEMENTS", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
@@ -78,7 +83,7 @@ impl Settings {
             address: self.address.or(file.address),
             keep_protocol: self.keep_protocol.unwrap_or(file.keep_protocol),
             upstream: self.upstream.unwrap_or(file.upstream),
-            archive: self.archive.unwrap_or(file.archive),
+            archive: self.for_audits.or(self.archive).unwrap_or(file.archive),
             statements: self.statements.unwrap_or(file.statements),
             history_archive: self.history_archive.or(file.history_archive),
             history_gib: self.history_gib.unwrap_or(file.history_gib),

@@ -45,7 +45,7 @@ pub struct Verify {
     snapshot: PathBuf,
     #[command(flatten)]
     nodes: NodeUrls,
-    /// Read the blocks from the archive in this folder or at s3://BUCKET/PREFIX, and ask no node
+    /// Read the blocks from the history archive in this folder or at s3://BUCKET/PREFIX, and ask no node
     #[arg(long, value_name = "LOCATION")]
     archive: Option<String>,
     #[command(flatten)]

@@ -126,7 +126,7 @@ pub fn protocol(rules: &ProtocolStatus) -> Vec<String> {
     if rules.unchecked_module {
         let when = if rules.in_force().holds_unchecked_modules { "" } else { "from protocol 6 on, " };
         rows.push(format!(
-            "  THE MODULE'S TOTALS CANNOT BE CHECKED: {when}members' calls are held until an upgrade"
+            "  THE MODULE'S TOTALS CANNOT BE CHECKED: {when}members' calls are suspended until an upgrade"
         ));
     }
     rows.extend(rules.protocol_change.iter().flat_map(|change| scheduled(change, &change.to)));

@@ -234,7 +234,7 @@ pub fn prepare_correction(
             format!("`correction propose` refuses this file, until a call has changed them again: {found}")
         }),
         (!is_guarded).then(|| {
-            "the snapshot neither holds all calls nor lists their writes, so `correction propose` refuses this file".into()
+            "the snapshot neither suspends all calls nor lists their writes, so `correction propose` refuses this file".into()
         }),
     ];
     let warnings = Vec::from_iter(warnings.into_iter().flatten());

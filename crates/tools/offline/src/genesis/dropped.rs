@@ -57,9 +57,9 @@ fn found_in(state: &State, enacted: Option<Hash>) -> Vec<(Dropped, String)> {
     } = state.system();
     let (Holds { all, kinds, since: _ }, mut found) = (holds, Vec::new());
     if *all {
-        found.push((Dropped::Holds, "the hold on every call".to_owned()));
+        found.push((Dropped::Holds, "the suspension of every call".to_owned()));
     }
-    found.extend(kinds.iter().map(|kind| (Dropped::Holds, format!("the hold on {kind:?} calls"))));
+    found.extend(kinds.iter().map(|kind| (Dropped::Holds, format!("the suspension of {kind:?} calls"))));
     if migration.as_ref().is_some_and(|it| it.is_open() && it.pause == Some(Pause::Operators)) {
         found.push((
             Dropped::Pause,

@@ -117,7 +117,7 @@ impl fmt::Display for Founded {
         writeln!(f, "{accounts} accounts, {holds} holds, {members} members, {}", DecimalBytes(self.bytes))?;
         self.frozen.iter().try_for_each(|frozen| writeln!(f, "{frozen}"))?;
         if !self.held_calls.is_empty() {
-            writeln!(f, "HELD         {}", self.held_calls)?;
+            writeln!(f, "SUSPENDED    {}", self.held_calls)?;
         }
         writeln!(f, "total        {}", self.cents)?;
         if self.may_be_cut {

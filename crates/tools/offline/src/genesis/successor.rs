@@ -181,7 +181,7 @@ impl fmt::Display for Successor {
             )?;
         }
         if !self.held_calls.is_empty() {
-            writeln!(f, "The new chain holds {}.", self.held_calls)?;
+            writeln!(f, "The new chain suspends {}.", self.held_calls)?;
         }
         for dropped in &self.dropped {
             writeln!(f, "The new chain starts without {dropped}.")?;

@@ -96,9 +96,15 @@ impl AccessLog {
     ) -> Visit<'_> {
         let certificate = request.extensions().get::<Arc<Peer>>().map(|peer| peer.fingerprint);
         // A client may make up a method of any length.
-        let method = Some(request.method()).filter(|it| it.as_str().len() <= 8).cloned().unwrap_or(Method::TRACE);
-        let asker =
-            (self.max_bytes > 0).then(|| Asker { viewer, certificate, address, method, route: route.to_owned() });
+        let method =
+            Some(request.method()).filter(|it| it.as_str().len() <= 8).cloned().unwrap_or(Method::TRACE);
+        let asker = (self.max_bytes > 0).then(|| Asker {
+            viewer,
+            certificate,
+            address,
+            method,
+            route: route.to_owned(),
+        });
         let body = (asker.is_some() && subject::is_in_body(route)).then(Arc::<Mutex<Vec<u8>>>::default);
         if let Some(copy) = body.as_ref().map(Arc::downgrade) {
             *request.body_mut() = Body::new(mem::take(request.body_mut()).inspect_frame(move |frame| {
@@ -250,7 +256,8 @@ mod tests {
     fn what_finds_no_place_is_counted() {
         let home = tempfile::tempdir().unwrap();
         let log = AccessLog::new(home.path().join("access"), 64 << 20);
-        (0..ROW_SUBJECTS + 3).for_each(|it| ask(&log, ("/v1/feed", &format!("/v1/feed?account={it}")), 0, 200));
+        (0..ROW_SUBJECTS + 3)
+            .for_each(|it| ask(&log, ("/v1/feed", &format!("/v1/feed?account={it}")), 0, 200));
         (1..ROWS as u32 + 5).for_each(|address| ask(&log, ("/v1/status", "/v1/status"), address, 200));
         log.flush().unwrap();
         let lines = lines(&log, "reads.jsonl");

@@ -48,9 +48,10 @@ pub fn of(method: &Method, route: &str, uri: &Uri, body: &[u8]) -> (Option<Kind>
         "/v1/sync" => copy(body),
         "/v1/governance" => (Kind::Governance, message(body)),
         "/v1/keys" | "/v1/recovery" if method == Method::POST => (Kind::Governance, None),
-        // Every payment's sender asks this.
-        "/v1/transactions/{id}" => (Kind::Read, None),
-        _ if route.contains('{') => (Kind::Read, Some(uri.path().to_owned())),
+        "/v1/blocks/{height}"
+        | "/v1/blocks/{height}/results"
+        | "/v1/members/{id}"
+        | "/v1/decisions/{sequence}" => (Kind::Read, Some(uri.path().to_owned())),
         _ => (Kind::Read, uri.query().and_then(|_| joined(Query::<Named>::try_from_uri(uri).ok()?.words()))),
     };
     subject.iter_mut().for_each(|text| text.truncate(text.floor_char_boundary(SUBJECT_BYTES)));
@@ -62,7 +63,8 @@ fn joined(words: impl Iterator<Item = String>) -> Option<String> {
 }
 
 fn query(body: &[u8]) -> Option<String> {
-    let (kind, fields) = serde_json::from_slice::<BTreeMap<String, &serde_json::value::RawValue>>(body).ok()?.pop_first()?;
+    let (kind, fields) =
+        serde_json::from_slice::<BTreeMap<String, &serde_json::value::RawValue>>(body).ok()?.pop_first()?;
     let named = serde_json::from_str::<Named>(fields.get()).ok();
     joined([kind].into_iter().chain(named.iter().flat_map(Named::words)))
 }

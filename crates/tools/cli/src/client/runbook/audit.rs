@@ -27,7 +27,10 @@ impl Run {
         let outcome = Outcome::of(&audit, self.motion()?.0.number);
         let progress = &mut self.folder.progress;
         (progress.audited, progress.outcome) = (Some(Running::on(&chain)), Some(outcome));
-        ensure!(outcome != Outcome::NeverRan, Over("the motion has ended, and other upgrades have run".into()));
+        ensure!(
+            outcome != Outcome::NeverRan,
+            Over("the motion has ended, and other upgrades have run".into())
+        );
         if outcome == Outcome::Failed {
             self.write_report()?;
             bail!(Exit::CheckFailed(audit.problems.join("; ")));
@@ -57,7 +60,9 @@ impl Run {
                 audit => return Ok(audit?),
             }
         }
-        bail!("the nodes have pruned blocks of the upgrade. Give --archive, or name a node that has kept them")
+        bail!(
+            "the nodes have pruned blocks of the upgrade. Give --archive, or name a node that has kept them"
+        )
     }
 
     /// Gives the document and its summary.
@@ -81,12 +86,20 @@ impl Run {
         let is_pass = progress.outcome.is_some_and(Outcome::is_pass);
         let way_back = self.present().await?.provisional.map(|it| it.enactment_height);
         let advice = match is_pass && way_back == progress.drafted.map(|it| it.height) {
-            true => "\nThe upgrade is provisional. Once members trust it, the operators pass `stepwise upgrade confirm`.",
+            true => {
+                "\nThe upgrade is provisional. Once members trust it, the operators pass `stepwise upgrade confirm`."
+            }
             false => "",
         };
         let path = self.folder.path("report.txt");
-        output.print(&document, format_args!("{summary}. The report for the auditors is {}{advice}", path.display()))?;
-        ensure!(is_pass, Exit::CheckFailed("the upgrade was undone. Give another attempt a new --dir".into()));
+        output.print(
+            &document,
+            format_args!("{summary}. The report for the auditors is {}{advice}", path.display()),
+        )?;
+        ensure!(
+            is_pass,
+            Exit::CheckFailed("the upgrade was undone. Give another attempt a new --dir".into())
+        );
         Ok(())
     }
 }

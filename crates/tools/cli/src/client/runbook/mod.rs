@@ -98,7 +98,8 @@ impl Runbook {
             (_, Some(time), _) => Some(format!("--at {time}")),
             (.., time) => time.map(|time| format!("--sign-within {}", humantime::format_duration(time))),
         };
-        let RehearseOptions { rate, seed, recorded, script, threads, block_time, real_time, .. } = &self.rehearsal;
+        let RehearseOptions { rate, seed, recorded, script, threads, block_time, real_time, .. } =
+            &self.rehearsal;
         let rehearsed_with =
             format!("{:?}", (rate, seed, recorded.is_some(), script, threads, block_time, real_time));
         let (provisional, ceiling) = (self.rehearsal.provisional, self.ceiling.get());
@@ -144,10 +145,10 @@ impl Run {
     async fn catch_up(&mut self) -> Result<()> {
         let progress = &self.folder.progress;
         match progress.next() {
-            Some(Step::Check | Step::Rehearsal | Step::Draft) => {
-                if progress.before != Some(Running::on(&self.present().await?)) {
-                    self.folder.progress.start_over();
-                }
+            Some(Step::Check | Step::Rehearsal | Step::Draft)
+                if progress.before != Some(Running::on(&self.present().await?)) =>
+            {
+                self.folder.progress.start_over();
             }
             next @ (Some(Step::Audit) | None) => {
                 let chain = self.present().await?;

@@ -89,14 +89,18 @@ impl Run {
 
     /// Fetches what the nodes' state has beyond the snapshot `base`, if that exists, and gives its height.
     async fn fetch(&self, base: &str) -> Result<Height> {
-        let (connection, base) = (&self.options.connection, Some(self.folder.path(base)).filter(|it| it.exists()));
+        let (connection, base) =
+            (&self.options.connection, Some(self.folder.path(base)).filter(|it| it.exists()));
         let trust = (self.folder.progress.chain_id, self.options.known.checkpoint);
         // One that a kill has left whole may be of any age.
         if self.open(FETCHED).is_ok() {
             self.folder.remove(FETCHED)?;
         }
         let (nodes, out) = (connection.for_reading()?, self.folder.path(FETCHED));
-        Ok(snapshot::save((&nodes, &connection.nodes.clients), trust, base.as_deref(), &out).await?.state().height())
+        Ok(snapshot::save((&nodes, &connection.nodes.clients), trust, base.as_deref(), &out)
+            .await?
+            .state()
+            .height())
     }
 
     fn open(&self, name: &str) -> Result<Snapshot> {

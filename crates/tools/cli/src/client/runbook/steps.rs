@@ -12,7 +12,9 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use std::{collections::BTreeSet, fmt::Display, fs, path::PathBuf, time::SystemTime};
-use stepwise_admin::runbook::{Drafted, Outlook, Running, Step, blocks_until, first_height, go_or_no_go, watch};
+use stepwise_admin::runbook::{
+    Drafted, Outlook, Running, Step, blocks_until, first_height, go_or_no_go, watch,
+};
 use stepwise_chain::Snapshot;
 use stepwise_client::governance::{self, Failure, Tally, Target};
 use stepwise_engine::Runtimes;

@@ -74,7 +74,7 @@ async fn a_file_from_blocks_that_were_given_up_does_not_pass_under_another_hold(
 async fn a_hold_that_is_reused_after_preparing_is_left_alone() {
     let (mut chain, code) = (quiet_after(V2_WRONG, 3), module("marrow-v2-correction"));
     let (_, unheld) = prepared(&chain, &code).await;
-    assert!(objection(&mut chain, &unheld).unwrap().contains("did not hold all calls"));
+    assert!(objection(&mut chain, &unheld).unwrap().contains("did not suspend all calls"));
 
     chain.decide(Action::Hold(None));
     let (_, lifted) = prepared(&chain, &code).await;
@@ -233,7 +233,7 @@ async fn a_file_is_refused_unless_every_later_write_was_held_or_listed() {
     chain.decide(Action::Lift(None));
     reuse_a_hold(&mut chain);
     let (_, begun) = prepared(&chain, &code).await;
-    assert!(objection(&mut chain, &unguarded).unwrap().contains("did not hold all calls"));
+    assert!(objection(&mut chain, &unguarded).unwrap().contains("did not suspend all calls"));
     assert!(objection(&mut chain, &lifted_early).unwrap().contains("have been able to run"));
     assert_eq!([&held, &begun].map(|file| objection(&mut chain, file)), [None, None]);
 

@@ -144,7 +144,7 @@ async fn a_successor_drops_nothing_of_the_operators_unless_told_to_and_names_it(
         assert!(refusal.contains("--drop pause,changes,motions,weight`") && !out.exists(), "{refusal}");
     }
     let report = found(all.into()).unwrap().to_string();
-    assert!(report.contains("holds calls of the kinds [\"transfer\"]"), "{report}");
+    assert!(report.contains("suspends calls of the kinds [\"transfer\"]"), "{report}");
     assert_eq!(open(&out).holds().carried(), chain.state.holds().carried());
     for format in [Format::JsonLines, Format::Csv] {
         let (rows, lacked) = export_file(&path, format);
@@ -255,5 +255,5 @@ async fn no_hold_on_calls_is_lost_between_an_export_and_its_import() {
     let (snapshot, out) = (Snapshot::open(&path, crate::runtimes()).unwrap(), path.with_extension("new"));
     let options = SuccessorOptions { drop: vec![Dropped::Holds], ..Default::default() };
     let report = from_snapshot(&snapshot, None, &options, &out).unwrap();
-    assert!(report.dropped == ["the hold on every call"] && open(&out).holds().is_empty());
+    assert!(report.dropped == ["the suspension of every call"] && open(&out).holds().is_empty());
 }

@@ -220,7 +220,7 @@ async fn a_half_migrated_snapshot_exports_migrates_and_rehearses_a_repair() {
 
     let report = rehearse(&snapshot, MARROW_V2, &options()).unwrap();
     assert!(report.passed && report.items.phase == Phase::Finished, "{report}");
-    assert_eq!(report.writes.refused, 0, "the hold is lifted, so that the calls are tried");
+    assert_eq!(report.writes.refused, 0, "the suspension is lifted, so that the calls are tried");
 }
 
 #[test]

@@ -284,7 +284,7 @@ impl fmt::Display for Imported {
         writeln!(f, "{accounts} accounts, {entries} entries, {members} members")?;
         self.frozen.iter().try_for_each(|frozen| writeln!(f, "{frozen}"))?;
         if !self.held_calls.is_empty() {
-            writeln!(f, "HELD         {}", self.held_calls)?;
+            writeln!(f, "SUSPENDED    {}", self.held_calls)?;
         }
         self.totals.iter().try_for_each(|(asset, total)| writeln!(f, "total        {asset}={total}"))?;
         if self.may_be_cut {
