@@ -123,6 +123,8 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [reading-ahead-in-a-fold.md](decisions/reading-ahead-in-a-fold.md) | Keep a fold's payments off the disk inside their block |
 | [cheap-trial.md](decisions/cheap-trial.md) | Convert in runs in the trial, and check the stored bytes |
 | [own-ledger.md](decisions/own-ledger.md) | Start a chain on one's own rules, and check each imported record by exporting it again |
+| [access-log.md](decisions/access-log.md) | Log one line for each client, route and second, in three files with bounds of their own |
+| [fewer-things-to-learn.md](decisions/fewer-things-to-learn.md) | Group the help by reader, issue certificates, name a slow witness, and give three words one meaning each |
 | [one-command-for-an-upgrade.md](decisions/one-command-for-an-upgrade.md) | Carry out the runbook from a folder of steps that are safe to repeat |
 
 ## Measurements

@@ -166,7 +166,8 @@ def test_a_run_audits_an_upgrade_on_nodes_that_prune(tmp_path, monkeypatch):
 def test_a_repair_that_overtakes_the_upgrade_is_audited_with_it(tmp_path):
     with Devnet(tmp_path, accounts=50, block_time="300ms") as network:
         command = line(network, "marrow-v2", "--items-per-block=2", *ALL)
-        kill_at(network, command, "migrating")
+        kill_at(network, command, "== step 9 of")
+        network.await_phase("migrating")
         height = network.lock_in("--code", RUNTIMES / "faulty/marrow-v2-repair.wasm")
         repaired = network.status_when("the repair", lambda status: status["height"] > height)
         outcome = network.run(*command)["outcome"]

@@ -23,7 +23,7 @@ Four operators founded it by the ceremony, with tokens, without witnesses or TLS
 
 ## What broke
 
-No payment was lost, and no answer was wrong. All of these are open.
+No payment was lost, and no answer was wrong. All of these have been [mended](one-command-for-an-upgrade.md#the-folder-is-not-the-truth) since.
 
 | Steps | Result | Cause |
 |---|---|---|
@@ -36,7 +36,7 @@ No payment was lost, and no answer was wrong. All of these are open.
 | A repair or a return before step 9 ends | "Later motions have overtaken this upgrade", with the advice to run again, and never a report. `verify` passed the repair | No path from there to the audit |
 | A return between steps 9 and 10, staged by removing the audit from `progress.json` | `PASSED`, and the advice to confirm. Only the audit's own part names the return | The summary is not compared with the chain |
 
-The first four have tests in `tests/test_runbook.py`. The one for pruning needs 200 blocks: with a notice of about 60, the audit passed. The runbook now says how to get round all of them.
+The test for pruning needs 200 blocks: with a notice of about 60, the audit passed.
 An upgrade that began in spite of a no-go also ends with `PASSED`, below lines that say `STOPPED`, `NOT DECIDED` and `SKIPPED`.
 
 Not tried: TLS, witnesses, a large state, a migration that pauses itself, and a node that is lost in the middle of a download.

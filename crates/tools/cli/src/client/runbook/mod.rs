@@ -148,6 +148,7 @@ impl Run {
             Some(Step::Check | Step::Rehearsal | Step::Draft)
                 if progress.before != Some(Running::on(&self.present().await?)) =>
             {
+                note("the chain has run another upgrade since step 1, so this starts again");
                 self.folder.progress.start_over();
             }
             next @ (Some(Step::Audit) | None) => {
