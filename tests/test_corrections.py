@@ -77,7 +77,7 @@ def test_a_chain_that_is_founded_on_a_held_ledger_runs_no_call_before_a_lift(tmp
             assert net.run("status", node)["held_calls"] == {"all": True, "kinds": [], "since": 1}
             send = ["tx", "send", calls.open_account("new"), "--key=genesis/keys/0.key", node]
             refused = attempt(*send, "--timeout=2s", cwd=tmp_path)
-            assert refused.returncode != 0 and "hold" in refused.stderr, refused.stderr
+            assert refused.returncode != 0 and "suspend" in refused.stderr, refused.stderr
             net.run("upgrade", "lift", f"--key={genesis}-net/operators", node)
             assert net.run(*send)["status"] == "succeeded"
         finally:
