@@ -51,9 +51,9 @@ pub use store::{
     scratch::{Predictor, Scratch, Writing},
     space::TOLERATED_PERCENT,
     spool::{Beside, Seal, Spool},
+    warming::{Need, NeededFile},
 };
 pub use sync::{Chunk, ChunkId, Held, ImportError, Importer, MAX_CHUNK_BYTES, Marks, Unpacked};
-pub use tile::resident::{header_memory_bytes, limit_header_memory};
 pub use tree::Tree;
 pub use trie::{
     difference::Difference,

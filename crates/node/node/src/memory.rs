@@ -1,6 +1,6 @@
 //! How much more memory the machine and this process's control groups would let it take.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, sync::OnceLock};
 
 /// Where one version of control groups keeps its figures.
 struct Version {
@@ -16,6 +16,18 @@ const VERSIONS: [Version; 2] = [
     Version { controller: "", limits: &["memory.max", "memory.high"], uses: ["anon", "shmem"] },
     Version { controller: "memory", limits: &["memory.limit_in_bytes"], uses: ["total_rss", "total_shmem"] },
 ];
+
+static RETURN_FREED: OnceLock<fn()> = OnceLock::new();
+
+/// Says how this program's allocator gives back to the system what it has kept of freed memory.
+pub fn return_freed_memory_by(call: fn()) {
+    RETURN_FREED.get_or_init(|| call);
+}
+
+/// Has it do that.
+pub(crate) fn return_freed_memory() {
+    RETURN_FREED.get().inspect(|call| call());
+}
 
 /// What the machine and the control groups would still give. The page cache counts as free.
 pub fn available_memory_bytes() -> Option<u64> {

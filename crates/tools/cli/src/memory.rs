@@ -1,8 +1,7 @@
 //! The memory allocator and the threads' stacks.
 
 use std::{io, thread, time::Duration};
-use stepwise_node::{available_memory_bytes, kernel_figure};
-use stepwise_state::{header_memory_bytes, limit_header_memory};
+use stepwise_node::{available_memory_bytes, kernel_figure, return_freed_memory_by};
 use stepwise_vm::limits::THREAD_STACK_BYTES;
 
 // A sweep allocates on every core at once, and frees on others.
@@ -18,8 +17,8 @@ const AMPLE_BYTES: u64 = 1536 << 20;
 /// How often it looks.
 const LOOK_PAUSE: Duration = Duration::from_millis(100);
 
-/// Once in so many looks it sets how much memory the headers may take.
-const HEADER_LOOKS: u64 = 10;
+/// A delay that never ends. Unlike -1, it has the allocator note what is freed, so that it can be returned later.
+const NEVER_MS: std::ffi::c_long = 1 << 40;
 
 /// Stops the allocator from returning memory to the system. By default it does so between two blocks,
 /// and each block then pays for the page faults again, which are slow on virtual machines.
@@ -28,14 +27,11 @@ pub fn keep_freed_memory() {
 }
 
 /// From now on, returns what is freed while memory is short. Otherwise the peaks of the pool, the blocks and the
-/// connections would add up. The accounts' headers give way too.
+/// connections would add up. The node also has it returned now and then while its files need the room.
 pub fn return_when_short() -> io::Result<()> {
+    return_freed_memory_by(return_freed);
     let watch = || {
-        for look in 0_u64.. {
-            if look.is_multiple_of(HEADER_LOOKS) {
-                available_memory_bytes()
-                    .inspect(|room| limit_header_memory(header_share(header_memory_bytes(), *room)));
-            }
+        loop {
             adapt(kernel_figure("/proc/self/status", "RssAnon:").unwrap_or(0), available_memory_bytes);
             thread::sleep(LOOK_PAUSE);
         }
@@ -43,9 +39,10 @@ pub fn return_when_short() -> io::Result<()> {
     thread::Builder::new().name("memory".to_owned()).spawn(watch).map(drop)
 }
 
-/// Headers may take two fifths of what nothing else needs. The rest is for the page cache, and for the heap's peaks.
-fn header_share(held_bytes: u64, room_bytes: u64) -> u64 {
-    (held_bytes + room_bytes) / 5 * 2
+#[allow(unsafe_code)]
+fn return_freed() {
+    // SAFETY: it takes no pointer, and any thread may call it at any time.
+    unsafe { libmimalloc_sys::mi_collect(true) }
 }
 
 fn adapt(own_bytes: u64, room_bytes: impl FnOnce() -> Option<u64>) {
@@ -55,7 +52,7 @@ fn adapt(own_bytes: u64, room_bytes: impl FnOnce() -> Option<u64>) {
 #[allow(unsafe_code)]
 fn set_returning(returns: bool) {
     // SAFETY: this stores one aligned word, which the allocator reads anew each time. Either value is valid at any moment.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, if returns { 0 } else { -1 }) }
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, if returns { 0 } else { NEVER_MS }) }
 }
 
 /// Gives every later thread room to call a module. rayon, tokio and commonware all start theirs at this size.

@@ -149,6 +149,11 @@ pub trait DiskFile: Send + Sync {
         false
     }
 
+    /// Brings these bytes into the kernel's cache, where they outlast those that are written or read only once.
+    fn keep_cached(&self, offset: u64, length: u64) -> io::Result<()> {
+        self.read_at(offset, &mut vec![0; length as usize])
+    }
+
     /// A hint that these bytes will hardly be read again, so the memory that caches them can be reused.
     fn uncache(&self, _offset: u64, _length: u64) {}
 }

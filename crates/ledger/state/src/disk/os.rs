@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 #[cfg(target_os = "linux")]
 use {
     rustix::{
-        fs::{Advice, fadvise},
+        fs::{Advice, fadvise, sendfile},
         io::{ReadWriteFlags, preadv2},
     },
     std::num::NonZero,
@@ -251,6 +251,15 @@ impl DiskFile for OsFile {
             length,
             libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER,
         )
+    }
+
+    #[cfg(target_os = "linux")]
+    fn keep_cached(&self, offset: u64, length: u64) -> io::Result<()> {
+        // The kernel protects what is read twice. These reads copy nothing.
+        let sink = File::options().write(true).open("/dev/null")?;
+        [offset; 2].into_iter().try_for_each(|mut offset| {
+            Ok(sendfile(&sink, self.file(), Some(&mut offset), length as usize).map(drop)?)
+        })
     }
 
     #[cfg(target_os = "linux")]

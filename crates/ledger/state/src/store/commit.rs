@@ -196,7 +196,7 @@ impl Store {
             for (size, slot) in lists.into_iter().flatten() {
                 let location =
                     segments.reserve(&*self.shared.disk, stream, size as usize, full_size, || {
-                        self.claim_segment()
+                        self.claim_segment_for(stream)
                     })?;
                 if stream == Stream::ColdPages(Range::Entries) && bulk.last() != Some(&location.segment) {
                     bulk.push(location.segment);

@@ -19,13 +19,14 @@ pub mod space;
 pub mod spool;
 mod tally;
 mod tiling;
-mod warming;
+pub mod warming;
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -57,6 +58,7 @@ pub struct Store {
 }
 
 struct Shared {
+    identity: u64,
     disk: Arc<dyn Disk>,
     cache: Arc<Cache>,
     latest: RwLock<Commit>,
@@ -64,6 +66,8 @@ struct Shared {
     segments: Mutex<Result<Segments>>,
     next_segment: AtomicU32,
     spooled: Register,
+    /// For each segment whose range is known, whether that is the headers'.
+    has_headers: Mutex<BTreeMap<u32, bool>>,
     unsynced: Mutex<Unsynced>,
     /// Held throughout a checkpoint.
     checkpointing: Mutex<()>,
@@ -149,7 +153,9 @@ impl Store {
             cursors: [manifest.page_cursor.clone(), manifest.branch_cursor.clone()],
             origin: Arc::new(RwLock::new(Cleaning::after(&manifest, 0))),
         };
+        static OPENED: AtomicU64 = AtomicU64::new(0);
         let shared = Shared {
+            identity: OPENED.fetch_add(1, Relaxed),
             disk,
             cache,
             segments: Mutex::new(lock.is_some().then_some(segments).ok_or_else(read_only)),
@@ -158,6 +164,7 @@ impl Store {
             checkpointing: Mutex::default(),
             latest: RwLock::new(Commit { tree, manifest, files, spooled_bytes: 0 }),
             spooled: Register::default(),
+            has_headers: Mutex::default(),
             lock,
         };
         Self { shared: Arc::new(shared) }
@@ -167,6 +174,11 @@ impl Store {
     pub fn latest(&self) -> (Tree, Vec<u8>) {
         let latest = self.shared.latest.read();
         (latest.tree.clone(), latest.manifest.note.clone())
+    }
+
+    /// A number that no other store has which this process has opened.
+    pub fn identity(&self) -> u64 {
+        self.shared.identity
     }
 
     /// A tree of this store without any items.
@@ -222,7 +234,7 @@ impl Store {
         self.shared.cache.tiles().map_or(0, Resident::trim)
     }
 
-    /// Sets how much that may be, in place of [the process's limit](crate::limit_header_memory).
+    /// Sets how much that may be. It is 2 GiB at first.
     pub fn limit_header_memory(&self, bytes: u64) {
         self.shared.cache.tiles().inspect(|tiles| tiles.limit(bytes));
     }

@@ -369,6 +369,13 @@ impl Register {
         known
     }
 
+    /// The spooled segments that are pinned, each with its file, its synced size and whether it has only branches.
+    pub fn pinned_files(&self) -> Vec<(u32, Arc<dyn DiskFile>, u32, bool)> {
+        let known = self.known();
+        let pinned = known.iter().filter(|it| !it.is_borrowed && Arc::strong_count(it) > 1);
+        pinned.map(|it| (it.number, it.file.clone(), it.synced.load(SeqCst), it.has_only_branches)).collect()
+    }
+
     /// Whether no spool has made or borrowed a segment that the store still has to deal with.
     pub fn is_empty(&self) -> bool {
         self.known().is_empty()

@@ -21,27 +21,12 @@ const SHELF_BITS: u32 = 6;
 /// A shelf doubles its buckets when they have more tiles than this on average.
 const BUCKET_TILES: usize = 2;
 
-/// What the tiles of all stores take.
-static HELD_BYTES: AtomicU64 = AtomicU64::new(0);
-
-/// What those of each store may take, unless it has its own limit.
-static LIMIT_BYTES: AtomicU64 = AtomicU64::new(2 << 30);
-
-/// The memory that the headers of this process's stores take.
-pub fn header_memory_bytes() -> u64 {
-    HELD_BYTES.load(Relaxed)
-}
-
-/// Sets how much memory the headers of each store may take. It is 2 GiB at first. A store that has more gives it up by its
-/// next commit.
-pub fn limit_header_memory(bytes: u64) {
-    LIMIT_BYTES.store(bytes, Relaxed);
-}
+/// What a store's tiles may take at first.
+const FIRST_LIMIT_BYTES: u64 = 2 << 30;
 
 /// One store's tiles in memory.
 pub struct Resident {
     shelves: [Padded; 1 << SHELF_BITS],
-    /// The store's own limit, or `u64::MAX`.
     limit_bytes: AtomicU64,
 }
 
@@ -56,8 +41,6 @@ pub struct Shelf {
     buckets: Vec<Bucket>,
     count: usize,
     bytes: u64,
-    /// Its part of [`HELD_BYTES`].
-    counted_bytes: u64,
     /// The bucket that eviction looks at next.
     hand: usize,
 }
@@ -75,7 +58,7 @@ pub fn place(prefix: &Prefix) -> u64 {
 
 impl Default for Resident {
     fn default() -> Self {
-        Self { shelves: std::array::from_fn(|_| Padded::default()), limit_bytes: u64::MAX.into() }
+        Self { shelves: std::array::from_fn(|_| Padded::default()), limit_bytes: FIRST_LIMIT_BYTES.into() }
     }
 }
 
@@ -100,9 +83,9 @@ impl Resident {
         self.with_shelf(place, |shelf| shelf.bytes < self.shelf_bytes() / 16 * 15)
     }
 
-    /// Gives the store a limit of its own.
+    /// Sets how much memory they may take.
     pub fn limit(&self, bytes: u64) {
-        self.limit_bytes.store(bytes.min(u64::MAX - 1), Relaxed);
+        self.limit_bytes.store(bytes, Relaxed);
         self.trim();
     }
 
@@ -114,8 +97,7 @@ impl Resident {
 
     #[inline]
     fn shelf_bytes(&self) -> u64 {
-        let own = Some(self.limit_bytes.load(Relaxed)).filter(|own| *own != u64::MAX);
-        own.unwrap_or_else(|| LIMIT_BYTES.load(Relaxed)) >> SHELF_BITS
+        self.limit_bytes.load(Relaxed) >> SHELF_BITS
     }
 }
 
@@ -195,10 +177,6 @@ impl Shelf {
             self.drop_from(self.hand, |_, tile| !std::mem::take(&mut tile.is_used));
             self.hand = (self.hand + 1) % self.buckets.len();
         }
-        if self.bytes != self.counted_bytes {
-            HELD_BYTES.fetch_add(self.bytes.wrapping_sub(self.counted_bytes), Relaxed);
-            self.counted_bytes = self.bytes;
-        }
         self.bytes
     }
 
@@ -211,11 +189,5 @@ impl Shelf {
             }
             !goes
         });
-    }
-}
-
-impl Drop for Shelf {
-    fn drop(&mut self) {
-        HELD_BYTES.fetch_sub(self.counted_bytes, Relaxed);
     }
 }

@@ -7,6 +7,7 @@ mod gauge;
 mod head;
 mod jobs;
 mod news;
+mod shares;
 mod warm;
 mod work;
 

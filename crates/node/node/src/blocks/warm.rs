@@ -1,21 +1,32 @@
 //! Takes the cost of cold caches out of blocks, by paying it between them.
 //!
 //! Payments touch the state's pages in random order, so by themselves they need dozens of slow blocks to
-//! bring them into memory.
+//! bring them into memory. And whatever is written meanwhile would push them out again. So this keeps the
+//! store's files cached and its tiles in memory, each within [its share](super::shares).
 
-use super::jobs::Jobs;
-use crate::{chain::Chain, env::Env, life::Life, memory::available_memory_bytes};
+use super::{
+    jobs::Jobs,
+    shares::{SPARE_BYTES, Shares},
+};
+use crate::{
+    chain::Chain,
+    env::Env,
+    life::Life,
+    memory::{available_memory_bytes, return_freed_memory},
+};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, convert::Infallible, hint::black_box, io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, hint::black_box, sync::Arc, time::Duration};
 use stepwise_chain::Data;
 use stepwise_producer::Event;
+use stepwise_state::{Need, NeededFile, Range, Store};
 use stepwise_types::{Block, Layout};
 
-/// Of a larger state only the branches and the headers are read, even if all would fit.
-const MAX_STATE_BYTES: u64 = 6 << 30;
+/// The shares are worked out anew after so many pieces, and after this pause if no block comes.
+const ROUND_PIECES: usize = 32;
+const ROUND_PAUSE: Duration = Duration::from_secs(1);
 
-/// Warming leaves this much of the available memory to the heap's growth and to a sweep's files.
-const SPARE_BYTES: u64 = 768 << 20;
+/// While memory is short, the allocator gives back what is freed with this pause.
+const RETURN_PAUSE: Duration = Duration::from_secs(30);
 
 /// The record cache and a block's buffers soon take this much of the heap, or a part of a small state's size.
 const HEAP_BYTES: u64 = 512 << 20;
@@ -48,6 +59,17 @@ pub struct Warmth {
     until: Mutex<Duration>,
 }
 
+/// How far the warming of one open store has come.
+#[derive(Default)]
+struct Kept {
+    /// By a file's number, how much of it has been brought into the page cache.
+    files: BTreeMap<u32, u64>,
+    /// The layout of the headers that are being loaded or have been, and the key to go on from.
+    tiles: Option<(Layout, Option<Vec<u8>>)>,
+    read_bytes: u64,
+    return_due: Duration,
+}
+
 impl Warmth {
     pub fn new(env: Arc<Env>, chain: Arc<Chain>, life: Arc<Life>, jobs: Arc<Jobs>) -> Self {
         Self { env, chain, life, jobs, until: Mutex::default() }
@@ -68,55 +90,41 @@ impl Warmth {
         }
     }
 
-    /// Warms at the start, and again before each upgrade: a sweep leaves entries out of the page cache,
-    /// and in a fold every payment reads them.
+    /// Warms after each block. It goes over all files again before an upgrade, and for a store that a sync has brought.
     pub async fn keep_warm(&self) -> Infallible {
         let (mut heights, mut warmed_for, mut reserve_due) = (self.life.heights(), None, Duration::ZERO);
-        let mut loaded = None;
+        let (mut kept, mut last_store) = (Kept::default(), None);
         loop {
             let upgrade = self.life.state().map(|state| {
                 let pending = state.system().pending.as_ref();
                 pending.filter(|it| it.upgrade.height <= state.height() + LEAD_BLOCKS).map(|it| it.sequence)
             });
+            let store = self.store().map(|store| store.identity());
+            if std::mem::replace(&mut last_store, store) != store {
+                kept = Kept::default();
+            }
             if upgrade > warmed_for {
                 *self.until.lock() = self.env.host.elapsed() + REPLAY_PATIENCE * self.env.block_time();
-                self.warm(warmed_for.is_none()).await;
+                self.warm(&mut kept, warmed_for.is_none()).await;
                 self.jobs.tell(Event::Warmed);
                 *self.until.lock() = Duration::ZERO;
                 warmed_for = upgrade;
             }
-            self.load_headers(&mut loaded).await;
+            let has_more = self.round(&mut kept, true).await;
             if self.env.host.elapsed() >= reserve_due {
                 self.touch_heap(RESERVE_BYTES).await;
                 reserve_due = self.env.host.elapsed() + RESERVE_PAUSE;
             }
             // The node holds the sender, so this never fails.
-            let _ = heights.changed().await;
+            if self.state_bytes() < PIECE_BYTES {
+                let _ = heights.changed().await;
+            } else if !has_more {
+                self.env.host.timeout(ROUND_PAUSE, heights.changed()).await;
+            }
         }
     }
 
-    /// Brings the headers into memory at the start, and again once a migration or a sync has replaced them. `loaded` is
-    /// their layout after the last time, and the memory that they took.
-    async fn load_headers(&self, loaded: &mut Option<(Layout, u64)>) {
-        let held = || self.chain.data().and_then(Data::store).map_or(0, |store| store.header_memory_bytes());
-        let layout = self
-            .life
-            .state()
-            .and_then(|it| it.system().open_migration().is_none().then(|| it.system().layout));
-        let is_due = |now: &Layout| loaded.is_none_or(|(layout, bytes)| layout != *now || held() < bytes / 2);
-        let Some(layout) = layout.filter(|now| self.state_bytes() >= PIECE_BYTES && is_due(now)) else {
-            return;
-        };
-        let mut from = Some(Vec::new());
-        while let Some(key) = from {
-            let life = self.life.clone();
-            // A fault is for the block that needs those headers.
-            from = self.in_a_pause(move || life.state()?.tree().load_headers(&key).ok()?).await;
-        }
-        *loaded = Some((layout, held()));
-    }
-
-    async fn warm(&self, is_start: bool) {
+    async fn warm(&self, kept: &mut Kept, is_start: bool) {
         let (bytes, start) = (self.state_bytes(), self.env.host.elapsed());
         if bytes < PIECE_BYTES {
             return;
@@ -124,44 +132,105 @@ impl Warmth {
         if is_start {
             self.touch_heap(HEAP_BYTES).await;
         }
-        let read_bytes = self.read_state().await;
+        (kept.files, kept.read_bytes) = Default::default();
+        while self.round(kept, false).await {}
         let took_ms = self.env.host.elapsed().saturating_sub(start).as_millis() as u64;
-        tracing::info!(took_ms, read_bytes, "warmed the caches");
+        tracing::info!(took_ms, read_bytes = kept.read_bytes, "warmed the caches");
+    }
+
+    /// Shares out the memory, and fills some of it: with files first, and then with tiles if it `loads_tiles`. Says whether
+    /// more may be left to do. A fault is for the block that needs those bytes.
+    async fn round(&self, kept: &mut Kept, loads_tiles: bool) -> bool {
+        let Some(store) = self.store().filter(|store| store.disk_bytes() >= PIECE_BYTES) else {
+            return false;
+        };
+        let look =
+            move || Some((store.needed_files().ok()?, store.header_memory_bytes(), available_memory_bytes()));
+        let Some((files, tile_bytes, available)) = self.in_a_pause(look).await else { return false };
+        let sizes = Vec::from_iter(files.iter().map(|it| (it.need, it.bytes)));
+        let shares = Shares::of(available.unwrap_or(u64::MAX / 2), tile_bytes, &sizes);
+        self.give_way(kept, &shares).await;
+        self.cache_files(kept, &files, &shares).await || loads_tiles && self.load_tiles(kept, &shares).await
+    }
+
+    /// Takes from the heap what the files need.
+    async fn give_way(&self, kept: &mut Kept, &Shares { tile_bytes, drops_tiles, is_short, .. }: &Shares) {
+        let Some(store) = self.store() else { return };
+        let returns = drops_tiles || is_short && self.env.host.elapsed() >= kept.return_due;
+        let limit = move || {
+            drops_tiles.then(|| store.limit_header_memory(0));
+            store.limit_header_memory(tile_bytes);
+            returns.then(return_freed_memory);
+        };
+        self.in_a_pause(limit).await;
+        if drops_tiles {
+            tracing::info!(left_bytes = tile_bytes, "the headers in memory gave way to the store's files");
+            kept.tiles = None;
+        }
+        if returns {
+            kept.return_due = self.env.host.elapsed() + RETURN_PAUSE;
+            self.touch_heap(RESERVE_BYTES).await;
+        }
+    }
+
+    /// Reads first what every payment needs, since a slow disk takes several blocks over the whole.
+    async fn cache_files(&self, kept: &mut Kept, files: &[NeededFile], shares: &Shares) -> bool {
+        let mut before = std::mem::take(&mut kept.files);
+        let (mut pieces, mut unwanted) = (Vec::new(), Vec::new());
+        for (index, it) in files.iter().enumerate() {
+            let mut done = before.remove(&it.number).unwrap_or(0);
+            if index >= shares.fitting_files && done > 0 {
+                // The kernel would rather drop what was cached earlier.
+                unwanted.extend((it.need == Need::StagedEntries).then(|| it.clone()));
+                continue;
+            }
+            while index < shares.read_files && done < it.bytes && pieces.len() < ROUND_PIECES {
+                let length = PIECE_BYTES.min(it.bytes - done);
+                pieces.push((it.file.clone(), done, length));
+                (done, kept.read_bytes) = (done + length, kept.read_bytes + length);
+            }
+            kept.files.insert(it.number, done);
+        }
+        if !unwanted.is_empty() {
+            self.in_a_pause(move || unwanted.iter().for_each(|it| it.file.uncache(0, it.bytes))).await;
+        }
+        let has_more = pieces.len() == ROUND_PIECES;
+        for (file, offset, length) in pieces {
+            let _ = self.in_a_pause(move || file.keep_cached(offset, length)).await;
+        }
+        has_more
+    }
+
+    /// Brings the headers into memory if all fit: at the start, and again once a migration has replaced them.
+    async fn load_tiles(&self, kept: &mut Kept, shares: &Shares) -> bool {
+        let all_fit = |bytes: u64| shares.tile_bytes >= bytes / 4 * 5;
+        let layout = self.life.state().and_then(|state| {
+            let (system, bytes) = (state.system(), state.tree().totals(Range::Headers).bytes);
+            let is_calm = system.open_migration().is_none() && !shares.has_staged;
+            (is_calm && all_fit(bytes)).then_some(system.layout)
+        });
+        let Some(layout) = layout else { return false };
+        kept.tiles.take_if(|(loaded, _)| *loaded != layout);
+        let (_, from) = kept.tiles.get_or_insert((layout, Some(Vec::new())));
+        for _ in 0..ROUND_PIECES {
+            let (Some(key), life) = (from.take(), self.life.clone()) else { break };
+            *from = self.in_a_pause(move || life.state()?.tree().load_headers(&key).ok()?).await;
+        }
+        from.is_some()
+    }
+
+    fn store(&self) -> Option<Store> {
+        self.chain.data().and_then(Data::store)
     }
 
     fn state_bytes(&self) -> u64 {
-        self.chain.data().and_then(Data::store).map_or(0, |store| store.disk_bytes())
+        self.store().map_or(0, |store| store.disk_bytes())
     }
 
-    /// The memory that warming may fill. More would only push out what it has just read, and keep the disk from other work.
+    /// The memory that the heap could still take.
     async fn room(&self) -> u64 {
         let available = self.env.host.blocking(available_memory_bytes).await;
         available.unwrap_or(u64::MAX).saturating_sub(SPARE_BYTES)
-    }
-
-    /// Reads first what every payment needs, since a slow disk takes several blocks over the whole, and the entries only
-    /// if all fit. A commit may remove a file meanwhile, and a real fault is for the block that needs the file. Gives the
-    /// bytes that it read.
-    async fn read_state(&self) -> u64 {
-        let Some(store) = self.chain.data().and_then(Data::store) else { return 0 };
-        let (room, mut read) = (self.room().await, BTreeMap::new());
-        self.read_files(store.branch_files(), room, &mut read).await;
-        let headers = self.in_a_pause(move || store.header_files()).await;
-        self.read_files(headers.unwrap_or_default(), room, &mut read).await;
-        if self.state_bytes() <= room.min(MAX_STATE_BYTES) {
-            let all = self.env.on_disk(|storage| storage.disks.state.list()).await;
-            self.read_files(all.unwrap_or_default(), room, &mut read).await;
-        }
-        read.values().sum()
-    }
-
-    async fn read_files(&self, names: Vec<String>, room: u64, read: &mut BTreeMap<String, u64>) {
-        for name in names {
-            if !read.contains_key(&name) {
-                let bytes = self.read_through(name.clone(), room - read.values().sum::<u64>()).await;
-                read.insert(name, bytes.unwrap_or(0));
-            }
-        }
     }
 
     /// The first touch of a page takes a virtual machine up to 10 µs. The allocator keeps what is freed.
@@ -176,16 +245,6 @@ impl Warmth {
         for _ in 0..if bytes < PIECE_BYTES { 0 } else { bytes.min(self.room().await / 2) / PIECE_BYTES } {
             held.push(self.in_a_pause(touched).await);
         }
-    }
-
-    async fn read_through(&self, name: String, most: u64) -> io::Result<u64> {
-        let file = self.env.on_disk(move |storage| storage.disks.state.open_read_only(&name)).await?;
-        let size = file.size()?.min(most);
-        for offset in (0..size).step_by(PIECE_BYTES as usize) {
-            let (file, length) = (file.clone(), PIECE_BYTES.min(size - offset) as usize);
-            self.in_a_pause(move || file.read_at(offset, &mut vec![0; length])).await?;
-        }
-        Ok(size)
     }
 
     async fn in_a_pause<T: Send + 'static>(&self, piece: impl FnOnce() -> T + Send + 'static) -> T {
