@@ -5,7 +5,7 @@ use std::{
     io,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     thread,
 };
 
@@ -57,7 +57,7 @@ impl OsDisk {
     fn open_with(&self, name: &str, options: &OpenOptions) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.folder.join(name);
         let file = options.open(&path).map_err(|error| naming(&path, error))?;
-        Ok(Arc::new(OsFile { file: Some(file), path, writing: Mutex::new(()) }))
+        Ok(Arc::new(OsFile { file: Some(file), path, writing: Mutex::new(()), random: OnceLock::new() }))
     }
 
     fn open_folder(&self) -> io::Result<File> {
@@ -154,11 +154,24 @@ struct OsFile {
     path: PathBuf,
     /// The kernel runs one buffered write per file at a time, and the others would spin meanwhile.
     writing: Mutex<()>,
+    /// A second handle, on which the kernel reads nothing ahead. It takes a miss beside cached bytes for the next read of a
+    /// scan, and would fetch megabytes for one page.
+    random: OnceLock<Option<File>>,
 }
 
 impl OsFile {
     fn file(&self) -> &File {
         self.file.as_ref().expect("the file is open")
+    }
+
+    #[cfg(target_os = "linux")]
+    fn random(&self) -> &File {
+        use std::os::fd::AsRawFd;
+        let open = || {
+            let file = File::open(format!("/proc/self/fd/{}", self.file().as_raw_fd())).ok()?;
+            fadvise(&file, 0, None, Advice::Random).ok().map(|()| file)
+        };
+        self.random.get_or_init(open).as_ref().unwrap_or(self.file())
     }
 
     /// A change in the middle of a sector has to read it first, and fails for good if it is lost.
@@ -231,7 +244,7 @@ impl DiskFile for OsFile {
     fn read_if_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
         let length = buffer.len();
         let buffers = &mut [io::IoSliceMut::new(buffer)];
-        let is_read = preadv2(self.file(), buffers, offset, ReadWriteFlags::NOWAIT) == Ok(length);
+        let is_read = preadv2(self.random(), buffers, offset, ReadWriteFlags::NOWAIT) == Ok(length);
         if !is_read {
             let _ = fadvise(self.file(), offset, NonZero::new(length as u64), Advice::WillNeed);
         }
@@ -272,6 +285,7 @@ impl Drop for OsFile {
     /// Closing the last handle of a removed file frees its blocks, which is slow for a large one.
     /// Another thread does that, so that it delays no block and no read.
     fn drop(&mut self) {
+        drop(self.random.take());
         let is_slow = |file: &mut File| {
             file.metadata().is_ok_and(|file| file.nlink() == 0 && file.len() >= SLOW_CLOSE_BYTES)
         };
