@@ -30,6 +30,7 @@ pub fn keep_freed_memory() {
 /// connections would add up. The node also has it returned now and then while its files need the room.
 pub fn return_when_short() -> io::Result<()> {
     return_freed_memory_by(return_freed);
+    forgo_huge_pages();
     let watch = || {
         loop {
             adapt(kernel_figure("/proc/self/status", "RssAnon:").unwrap_or(0), available_memory_bytes);
@@ -37,6 +38,17 @@ pub fn return_when_short() -> io::Result<()> {
         }
     };
     thread::Builder::new().name("memory".to_owned()).spawn(watch).map(drop)
+}
+
+/// The kernel keeps all of a huge page of which a part is returned, and takes from the page cache instead. If this is refused,
+/// memory only comes back later. `journal/decisions/memory.md` has the figures.
+#[allow(unsafe_code)]
+fn forgo_huge_pages() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: this option takes only numbers.
+    unsafe {
+        libc::prctl(libc::PR_SET_THP_DISABLE, 1_usize, 0_usize, 0_usize, 0_usize);
+    }
 }
 
 #[allow(unsafe_code)]

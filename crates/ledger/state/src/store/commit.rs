@@ -115,10 +115,11 @@ impl Store {
             manifest.clone(),
             unused.iter().map(|(number, it)| (*number, it.usage.size)).collect(),
         );
-        let _previous = std::mem::replace(
+        let previous = std::mem::replace(
             &mut *self.shared.latest.write(),
             super::Commit { tree: tree.clone(), manifest, files, spooled_bytes },
         );
+        previous.files.supersede();
         Ok(())
     }
 

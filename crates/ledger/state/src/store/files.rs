@@ -1,6 +1,13 @@
 //! Reading records.
 
-use std::{borrow::Cow, io, sync::Arc};
+use std::{
+    borrow::Cow,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use stepwise_types::Hash;
 
@@ -36,6 +43,8 @@ struct Open {
     cache: Arc<Cache>,
     /// Those of the segments that a commit may not have taken up yet.
     _seal: Seal,
+    /// Whether a later commit has been made.
+    is_past: AtomicBool,
 }
 
 impl Files {
@@ -46,12 +55,24 @@ impl Files {
 
     /// The same for spooled segments, which stay pinned for as long as any tree reads from them.
     pub fn pinning(segments: Vec<(u32, Arc<dyn DiskFile>)>, cache: Arc<Cache>, seal: Seal) -> Arc<Self> {
-        Arc::new(Self(Arc::new(Open { segments, cache, _seal: seal })))
+        Arc::new(Self(Arc::new(Open { segments, cache, _seal: seal, is_past: false.into() })))
     }
 
     /// The same files, with nothing cached.
     pub fn uncached(&self) -> Arc<Self> {
         Self::new(self.0.segments.clone(), Cache::off())
+    }
+
+    /// Notes that a later commit has been made. What is read from this one is then no longer cached: it would be mostly what
+    /// that commit has replaced, and nothing would ever take it out again.
+    pub fn supersede(&self) {
+        self.0.is_past.store(true, Relaxed);
+    }
+
+    /// Whether that has happened.
+    #[inline]
+    pub fn is_past(&self) -> bool {
+        self.0.is_past.load(Relaxed)
     }
 
     /// Whether both are handles of one commit.
@@ -69,16 +90,16 @@ impl Files {
         Ok((self.take_branch(address, hash, heat, record, base)?, heat == Heat::Hot))
     }
 
-    /// Caches a branch if that needs no wait for the device, and says so. Otherwise the device starts reading.
-    pub fn cache_at_once(&self, address: Address, hash: &Hash) -> Result<bool> {
+    /// Reads and indexes a branch if that needs no wait for the device. Otherwise the device starts reading.
+    pub fn branch_at_once(&self, address: Address, hash: &Hash) -> Result<Option<Record>> {
         let read = |location| {
             let mut record = blank(location);
             self.read_at_once(location, Arc::make_mut(&mut record)).map(|is_read| is_read.then_some(record))
         };
         match (read(address.location)?, address.base.map(read).transpose()?) {
-            (None, _) | (_, Some(None)) => Ok(false),
+            (None, _) | (_, Some(None)) => Ok(None),
             (Some(record), base) => {
-                self.take_branch(address, hash, Heat::Hot, record, base.flatten()).map(|_| true)
+                self.take_branch(address, hash, Heat::Hot, record, base.flatten()).map(Some)
             }
         }
     }
@@ -103,7 +124,7 @@ impl Files {
                 if heat == Heat::Hot { index::indexed(&record, &[]) } else { record }
             }
         };
-        if heat == Heat::Hot {
+        if heat == Heat::Hot && !self.is_past() {
             self.0.cache.insert(address, bytes.clone());
         }
         Ok(bytes)

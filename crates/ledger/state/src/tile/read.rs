@@ -124,7 +124,9 @@ impl Trie {
         for (tile, search) in tiles.iter().zip(missing) {
             tile.iter().for_each(|tile| search.take().into_iter().for_each(|search| read(tile, search)));
         }
-        keep(&wanted, |at| Some((&wanted[at].link.summary.prefix, tiles[at].take()?)));
+        // An earlier version must not take the place of the latest.
+        let is_latest = |it: &&Wanted| it.stored.as_ref().is_some_and(|stored| !stored.files.is_past());
+        keep(&wanted, |at| Some((&wanted.get(at).filter(is_latest)?.link.summary.prefix, tiles[at].take()?)));
         let is_open = Vec::from_iter(open.iter().map(Option::is_some));
         drop(wanted);
         later

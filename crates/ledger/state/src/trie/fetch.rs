@@ -173,14 +173,12 @@ impl Trie {
         let (mut branches, mut on_device) = (vec![None; wanted.len()], Vec::new());
         for (at, summary, Stored { address, files, .. }) in stored {
             let is_taken = self.tier(summary.totals) <= taken_tier;
-            if let Some(bytes) = is_taken.then(|| files.cache().take(*address)).flatten() {
-                branches[at] = Some(Branch::stored(bytes, true, *address, files.clone()));
-            } else if files.cache().lacks(*address)
-                && !files.cache_at_once(*address, &summary.hash)?
-                && !waits
-            {
-                on_device.push(at);
+            let mut bytes = is_taken.then(|| files.cache().take(*address)).flatten();
+            if bytes.is_none() && files.cache().lacks(*address) {
+                bytes = files.branch_at_once(*address, &summary.hash)?;
+                on_device.extend((bytes.is_none() && !waits).then_some(at));
             }
+            branches[at] = bytes.map(|bytes| Branch::stored(bytes, true, *address, files.clone()));
         }
         for (at, ((link, _), branch)) in wanted.iter().zip(&mut branches).enumerate() {
             if branch.is_none() && on_device.binary_search(&at).is_err() {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stepwise_state::{Disk, Range, Store};
+use stepwise_state::{Disk, Need, Range, Store};
 use stepwise_types::Hash;
 
 use crate::model::*;
@@ -59,4 +59,48 @@ fn reading_ahead_reads_what_a_scan_under_the_prefix_does_unless_that_is_large() 
             "{index}: {ahead} beside {scanned}"
         );
     }
+}
+
+#[test]
+fn files_are_needed_in_order_whether_they_were_made_or_found() {
+    let (disk, store) = new_store();
+    let mut keys = Vec::from_iter((0..4000u32).map(|index| Hash::of(&index.to_le_bytes()).0.to_vec()));
+    keys.sort();
+    let filled = |tree: &stepwise_state::Tree, byte| {
+        let items = || keys.iter().map(|key| (key.clone(), Some(vec![byte; 100]))).collect();
+        tree.apply_bulk(Range::Headers, items()).unwrap().apply_bulk(Range::Entries, items()).unwrap()
+    };
+    let needs =
+        |store: &Store| Vec::from_iter(store.needed_files().unwrap().iter().map(|it| (it.need, it.number)));
+    let kinds = |store: &Store| Vec::from_iter(needs(store).chunk_by(|a, b| a.0 == b.0).map(|run| run[0].0));
+    store.commit(&filled(&store.empty(), 7), &[]).unwrap();
+    assert_eq!(kinds(&store), [Need::Branches, Need::Headers, Need::Entries]);
+    assert_eq!(needs(&Store::open_read_only(Arc::new(disk.copy())).unwrap()), needs(&store));
+
+    let mut beside = store.beside().unwrap();
+    beside.write(&filled(beside.tree(), 8)).unwrap();
+    assert_eq!(
+        kinds(&store),
+        [Need::Branches, Need::Headers, Need::StagedHeaders, Need::Entries, Need::StagedEntries]
+    );
+}
+
+#[test]
+fn reading_an_earlier_commit_fills_no_cache() {
+    let (disk, store) = new_store();
+    let mut keys = Vec::from_iter((0..4000u32).map(|index| Hash::of(&index.to_le_bytes()).0.to_vec()));
+    keys.sort();
+    let trees = [1, 2, 3].map(|byte| {
+        let items = keys.iter().map(|key| (key.clone(), Some(vec![byte; 100]))).collect();
+        let tree = store.latest().0.apply(Range::Headers, items).unwrap();
+        store.commit(&tree, &[]).unwrap();
+        tree
+    });
+    let read_bytes = |tree: &stepwise_state::Tree| {
+        let before = disk.read_bytes();
+        assert!(tree.get_many(Range::Headers, &keys).unwrap().iter().all(Option::is_some));
+        disk.read_bytes() - before
+    };
+    let [_, first, again, latest] = [2, 0, 0, 2].map(|index| read_bytes(&trees[index]));
+    assert!(first > 400_000 && again == first && latest == 0, "{first}, {again}, {latest}");
 }
