@@ -14,8 +14,8 @@ const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 /// A node is short of memory if it has more than this, and less is left. It is half of what the manual asks for.
 const AMPLE_BYTES: u64 = 1536 << 20;
 
-/// How often it looks.
-const LOOK_PAUSE: Duration = Duration::from_millis(100);
+/// How often it looks, while under twice that is left and otherwise.
+const LOOK_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
 
 /// A delay that never ends. Unlike -1, it has the allocator note what is freed, so that it can be returned later.
 const NEVER_MS: std::ffi::c_long = 1 << 40;
@@ -33,8 +33,9 @@ pub fn return_when_short() -> io::Result<()> {
     forgo_huge_pages();
     let watch = || {
         loop {
-            adapt(kernel_figure("/proc/self/status", "RssAnon:").unwrap_or(0), available_memory_bytes);
-            thread::sleep(LOOK_PAUSE);
+            let room = available_memory_bytes();
+            adapt(kernel_figure("/proc/self/status", "RssAnon:").unwrap_or(0), || room);
+            thread::sleep(LOOK_PAUSES[usize::from(room.is_none_or(|room| room > 2 * AMPLE_BYTES))]);
         }
     };
     thread::Builder::new().name("memory".to_owned()).spawn(watch).map(drop)
