@@ -69,13 +69,13 @@ def run(options: argparse.Namespace, network: Network, folder: Path, disk: Path)
     enactment, deadline, after = network.authorize(options.code), time.monotonic() + options.cut, 0
     print(f"H={enactment}\nheight calls steps  MiB: heap cache  read by thread", flush=True)
     for block in network.blocks():
-        group, now, read = table(network.cgroups[0] / "memory.stat"), read_bytes(pid), Counter[str]()
+        used, now, read = table(network.cgroups[0] / "memory.stat"), read_bytes(pid), Counter[str]()
         for thread, count in now.items():
             read[thread[0]] += count - before.get(thread, 0)
         readers = " ".join(f"{name} {count / 2**20:.1f}" for name, count in read.items() if count)
         print(
             f"{block['height']:6} {block['transactions']:5} {block['sweep_steps']:5}"
-            f" {group['rss'] >> 20:10} {group['cache'] >> 20:5}  {readers}",
+            f" {used['rss'] >> 20:10} {used['cache'] >> 20:5}  {readers}",
             flush=True,
         )
         before, after = (
