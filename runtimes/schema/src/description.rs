@@ -154,6 +154,22 @@ impl Description {
         self.invariants.iter().for_each(|invariant| self.check(invariant, account, items, report));
     }
 
+    /// Whether an account that kept its invariants surely still does, after only its header changed from one body to the other.
+    pub fn keeps_invariants(&self, account: &str, bodies: [&[u8]; 2]) -> bool {
+        let headers = bodies.map(|body| Item { key: None, body });
+        let [Ok(was), Ok(is)] = headers.map(|it| self.decode(account, it).map(|it| [("header", it)])) else {
+            return false;
+        };
+        self.invariants.iter().all(|invariant @ Invariant { root, condition, .. }| {
+            let mut is_kept = condition.reads_alike("header", [&Scope::new(&was), &Scope::new(&is)]);
+            if !is_kept && *root == Root::Header && !condition.reads_entries() {
+                is_kept = true;
+                self.check(invariant, account, Items::Listed(&headers[1..]), &mut |_| is_kept = false);
+            }
+            is_kept
+        })
+    }
+
     pub(crate) fn check(
         &self,
         invariant: &Invariant,

@@ -206,17 +206,29 @@ impl Draft {
     }
 
     /// Computes up to `steps` steps for a caller that has no stager, and keeps their pages in `store` and not in
-    /// memory. The parent must be that store's latest commit.
-    pub fn stage_steps(&mut self, steps: u32, store: &Store) -> Result<(), Fault> {
-        self.stage_from(&self.parent.clone(), steps, store)
+    /// memory. The parent must be that store's latest commit. `reached` is told how far each step has come.
+    pub fn stage_steps(
+        &mut self,
+        steps: u32,
+        store: &Store,
+        reached: &mut dyn FnMut(&Position),
+    ) -> Result<(), Fault> {
+        self.stage_from(&self.parent.clone(), steps, store, reached)
     }
 
-    fn stage_from(&mut self, committed: &State, steps: u32, store: &Store) -> Result<(), Fault> {
+    fn stage_from(
+        &mut self,
+        committed: &State,
+        steps: u32,
+        store: &Store,
+        reached: &mut dyn FnMut(&Position),
+    ) -> Result<(), Fault> {
         let stager = self.stager.insert(Stager::new(store.clone())).clone();
         stager.set_awaited(true);
         while self.steps() < steps && self.can_step() {
             while self.waits_for_staging() && stager.work(committed, &|| ())? != Worked::Idle {}
             self.step()?;
+            reached(&self.last().position);
         }
         Ok(())
     }
@@ -230,7 +242,7 @@ impl Draft {
         store: &Store,
     ) -> Result<Self, Fault> {
         if self.is_heavy(header) {
-            self.stage_from(committed, header.sweep_steps, store)?;
+            self.stage_from(committed, header.sweep_steps, store, &mut |_| ())?;
         }
         Ok(self)
     }

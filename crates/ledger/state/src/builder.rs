@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use smallvec::SmallVec;
 
 use crate::{
-    Disk, Fault, Range, Result, Roots, Store, Tree,
+    Disk, Fault, Range, Result, Revised, Roots, Store, Tree,
     format::{
         self, Summary, check_item, first_difference,
         page::{self, Batch, Sorted},
@@ -157,12 +157,33 @@ impl RootBuilder {
         self.ranges[pages.range as usize].add(pages, &mut Discard)
     }
 
+    /// Adds a stretch of a revised trie, whose earlier one must come from a [`Builder`]. It says whether the subtrees
+    /// that are kept can be part of the trie of these items, and if not the build is spoiled.
+    pub fn add_revised(&mut self, Revised { range, items: [_, items], kept }: Revised) -> bool {
+        let (builder, mut kept) = (&mut self.ranges[range as usize], kept.into_iter().peekable());
+        let added = (0..=items.len()).try_for_each(|index| {
+            while let Some((_, summary)) = kept.next_if(|(before, _)| *before == index) {
+                builder.keep(summary)?;
+            }
+            (index < items.len())
+                .then(|| builder.push(items.key(index), items.value(index), &mut Discard))
+                .unwrap_or(Ok(()))
+        });
+        added.is_ok()
+    }
+
+    /// The root of each range, unless the last subtrees that were kept do not fit.
+    pub fn finish_revised(self) -> Option<Roots> {
+        let [headers, entries, system, cells] = self.ranges.map(|builder| {
+            let top = builder.finish(&mut Discard).ok()?;
+            Some(top.map_or_else(format::empty_root, |(summary, _)| summary.hash))
+        });
+        Some([headers?, entries?, system?, cells?])
+    }
+
     /// The root of each range.
     pub fn finish(self) -> Roots {
-        self.ranges.map(|builder| {
-            let top = builder.finish(&mut Discard).expect("discarding cannot fail");
-            top.map_or_else(format::empty_root, |(summary, _)| summary.hash)
-        })
+        self.finish_revised().expect("only a kept subtree can fail")
     }
 }
 
@@ -246,6 +267,8 @@ struct RangeBuilder {
     seams: Vec<u16>,
     /// Finished subtrees that wait for their right siblings. Their seams get deeper towards the end.
     spine: Vec<Subtree>,
+    /// The lowest key of the subtree that was kept last, if any was.
+    kept: Vec<u8>,
 }
 
 struct Subtree {
@@ -281,11 +304,25 @@ impl Subtree {
 
 impl RangeBuilder {
     fn new(range: Range) -> Self {
-        Self { range, batch: Batch::default(), seams: Vec::new(), spine: Vec::new() }
+        Self { range, batch: Batch::default(), seams: Vec::new(), spine: Vec::new(), kept: Vec::new() }
+    }
+
+    fn previous(&self) -> &[u8] {
+        if self.batch.is_empty() { &self.kept } else { self.batch.last_key() }
+    }
+
+    /// Adds a finished subtree, without its items.
+    fn keep(&mut self, summary: Summary) -> Result<()> {
+        let seam = seam(self.previous(), summary.prefix.lowest(), &[])?;
+        summary.prefix.lowest().clone_into(&mut self.kept);
+        self.flush(Some(seam), &mut Discard)?;
+        self.close_deeper_than(seam, &mut Discard)?;
+        self.spine.push(Subtree { seam, summary, body: Body::Written(Location::default()) });
+        Ok(())
     }
 
     fn push(&mut self, key: &[u8], value: &[u8], sink: &mut impl Sink) -> Result<()> {
-        self.seams.push(seam(self.batch.last_key(), key, value)?);
+        self.seams.push(seam(self.previous(), key, value)?);
         self.batch.push(key, value);
         if self.batch.totals(0..self.batch.len()).bytes >= BATCH_BYTES {
             self.flush(None, sink)
@@ -309,6 +346,9 @@ impl RangeBuilder {
 
     /// Makes every page that later items cannot change. That leaves at least one item, unless a page is known to end at `last_seam`.
     fn flush(&mut self, last_seam: Option<u16>, sink: &mut impl Sink) -> Result<()> {
+        if self.batch.is_empty() {
+            return Ok(());
+        }
         let spans = Vec::from_iter(self.spans(0, last_seam));
         let pages: Vec<_> = spans.par_chunks(PAGES_TOGETHER).map(|spans| self.pages(spans)).collect();
         pages.into_iter().try_for_each(|pages| self.append(pages, sink))?;
@@ -388,6 +428,12 @@ impl RangeBuilder {
         while let Some(mut right) = self.spine.pop_if(|right| right.seam > seam) {
             let mut left = self.spine.pop().expect("the first subtree begins at the edge");
             let (seam, summary) = (left.seam, Summary::parent(&left.summary, &right.summary));
+            if !self.kept.is_empty()
+                && (self.range.is_page(summary.totals)
+                    || !left.summary.prefix.precedes(&right.summary.prefix))
+            {
+                return Err(Fault::Misuse("a kept subtree is no part of the trie of these items".into()));
+            }
             if let (Body::Pages(pages), Body::Pages(more)) = (&mut left.body, &mut right.body)
                 && trie.fits_leaf(summary.totals)
             {

@@ -58,6 +58,7 @@ pub use tree::Tree;
 pub use trie::{
     difference::Difference,
     excerpt::Excerpt,
+    revision::{Revised, Revision},
     rewrite::{Decided, Extent, Limit, Mark, Rewriter, Rewritten, Verdict},
     scanner::Scanner,
     spans::Spans,

@@ -59,12 +59,26 @@ impl Expression {
         self.term.evaluate(scope).map_err(|why| format!("`{}` cannot be worked out: {why}", self.text))
     }
 
+    /// Whether all that it reads of `name` is the same in two scopes.
+    pub fn reads_alike<'a>(&'a self, name: &str, [one, other]: [&Scope<'_, 'a>; 2]) -> bool {
+        let is_alike = |term: &Term| term.place(one).is_some_and(|it| Some(it) == term.place(other));
+        self.term.outermost(&|term| term.is_in(name).then(|| is_alike(term))).into_iter().all(|it| it)
+    }
+
     pub fn holds<'a>(&'a self, scope: &Scope<'_, 'a>) -> Result<bool, String> {
         truth(&self.evaluate(scope)?).map_err(|why| format!("in `{}`, {why}", self.text))
     }
 }
 
 impl Term {
+    /// Whether it is only `name` and some fields.
+    fn is_in(&self, name: &str) -> bool {
+        match self {
+            Self::Field(outer, _) => outer.is_in(name),
+            other => matches!(other, Self::Name(found) if found == name),
+        }
+    }
+
     /// The value of a name or of one of its fields, with no copy of what lies around it.
     fn place<'s, 'a>(&self, scope: &'s Scope<'_, 'a>) -> Option<&'s Value<'a>> {
         match self {

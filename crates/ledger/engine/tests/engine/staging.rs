@@ -436,7 +436,7 @@ fn a_heavy_block_is_replayed_through_the_disk() {
         let chain = Follower::before(runtime, &accounts(6000, 5000), 4, Protocol::newest()).chain;
         let block = chain.propose(u32::MAX, Vec::new(), Vec::new()).block;
         let mut draft = chain.state.draft().unwrap();
-        draft.stage_steps(block.header.sweep_steps, &chain.store).unwrap();
+        draft.stage_steps(block.header.sweep_steps, &chain.store, &mut |_| ()).unwrap();
         let (steps, swept, adopted) = (draft.steps(), draft.unstaged_weight(), draft.adopted_weight());
         assert!(steps > 20 && swept < adopted / 10, "{runtime}: {steps} steps, {swept} beside {adopted}");
         chain.store.commit(draft.apply(&block).unwrap().state.tree(), &[]).unwrap();

@@ -20,6 +20,7 @@ pub mod get;
 pub mod link;
 pub mod pages;
 mod revise;
+pub mod revision;
 pub mod rewrite;
 pub mod scanner;
 pub mod spans;

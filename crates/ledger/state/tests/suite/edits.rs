@@ -4,12 +4,33 @@ use std::sync::Arc;
 
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::RngExt;
-use stepwise_state::{Extent, Fault, Limit, MAX_VALUE_BYTES, Range, Rewriter, Store, Verdict};
+use stepwise_state::{Extent, Fault, Limit, MAX_VALUE_BYTES, Range, Rewriter, RootBuilder, Store, Verdict};
 
 use crate::model::{Resize, Version, key, new_store, random};
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(40))]
+
+    #[test]
+    fn revisions_give_the_differences_and_the_root_of_a_fresh_build(seed: u64, inserts in 1..300usize) {
+        let random = &mut random(seed);
+        let earlier = Version::filled(&new_store().1, random, 1500);
+        let later = (0..3).fold(earlier.clone(), |version, _| version.step(random, inserts));
+        let mut hasher = RootBuilder::new();
+        for range in Range::ALL {
+            let mut expected = earlier.tree.differences(&later.tree, range).map(Result::unwrap);
+            for revision in later.tree.revisions(&earlier.tree, range) {
+                let revised = revision.unwrap().read().unwrap();
+                for found in revised.differences() {
+                    let next = expected.next().unwrap();
+                    assert_eq!(found, (&next.key[..], [next.ours.as_deref(), next.theirs.as_deref()]));
+                }
+                assert!(hasher.add_revised(revised));
+            }
+            assert!(expected.next().is_none());
+        }
+        assert_eq!(hasher.finish_revised(), Some(later.roots_from_scratch()));
+    }
 
     #[test]
     fn any_edits_commits_and_restarts_give_the_root_of_a_fresh_build(seed: u64, inserts in 1..600usize) {

@@ -5,14 +5,20 @@ use crate::{
     Error,
     ledger::{
         large::{Large, is_large},
+        parallel::in_order,
         parts::Rider,
         reader::{Logic, Opened},
-        scan::{Unit, account},
+        scan::{Key, Unit, account, account_at},
     },
+    migrate::{reference::Reference, totals::Sums},
 };
 use stepwise_engine::item::account_key;
 use stepwise_inspect::{Description, Items};
 use stepwise_state::Tree;
+use stepwise_types::Hash;
+
+/// The accounts that one thread looks up together.
+const ACCOUNTS_TOGETHER: usize = 64;
 
 /// A ledger, with the code that reads it and the invariants that it must keep.
 #[derive(Clone, Copy)]
@@ -40,10 +46,43 @@ impl Comparison<'_> {
         self.every_account(
             of.tree,
             ("checking invariants", inputs),
+            None,
             small,
             |found, account| found.invariants_of_large(of, account),
             |rider| host(Some(rider)),
         )
+    }
+
+    /// Recounts the `reference`, which should equal the ledger, and checks every account of that. If all `were_kept` when it
+    /// was built, only those that calls have changed need be read.
+    pub fn every_invariant_and_recount(
+        &mut self,
+        of: Invariants,
+        reference: &Reference,
+        were_kept: bool,
+    ) -> Result<(Hash, Sums), Error> {
+        let changes = if were_kept { reference.recount_changes(of.logic, of.description)? } else { None };
+        let Some(changes) = changes.filter(|it| it.root == of.tree.ledger_root()) else {
+            return self.every_invariant(of, |rider| reference.recount_all(of.logic, rider));
+        };
+        let (blank, mut large) = (self.fresh(), Vec::new());
+        let work = |keys: &[Key]| {
+            let (mut found, mut small, mut large) = (blank.fresh(), Vec::new(), Vec::new());
+            for key in keys {
+                match is_large(of.tree, key)? {
+                    true => large.push(*key),
+                    false => small.extend(account_at(of.tree, key)?),
+                }
+            }
+            found.invariants_in(of, &small).map(|()| (found, large))
+        };
+        in_order(changes.doubtful.chunks(ACCOUNTS_TOGETHER), work, |(found, keys)| {
+            self.merge(found);
+            large.extend(keys);
+            Ok(())
+        })?;
+        large.iter().try_for_each(|key| self.invariants_of_large(of, &Large::open(of.tree, key)?))?;
+        Ok((changes.root, changes.money))
     }
 
     /// Checks some accounts of any size. No thread of rayon's may call it.

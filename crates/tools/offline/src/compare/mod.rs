@@ -192,6 +192,11 @@ fn finding(account: &str, Problem { key, reason, .. }: Problem, when: &str) -> F
     Finding { account: account.to_owned(), item: part(key.as_deref()) + when, reason }
 }
 
+/// Whether a comparison of records with these `changes` has found every invariant kept, without accepting any breach.
+pub fn keeps_invariants(changes: &BTreeMap<String, Change>) -> bool {
+    !changes.keys().any(|kind| kind.starts_with("invariant."))
+}
+
 /// Lists the differences by the kinds that `--accept` takes.
 pub fn show_changes(f: &mut fmt::Formatter<'_>, changes: &BTreeMap<String, Change>) -> fmt::Result {
     if !changes.is_empty() {

@@ -5,6 +5,7 @@ use crate::{
     Error,
     ledger::{
         large::{Large, large_accounts},
+        leash::Leash,
         parallel::beside,
         parts::{Part, Rider, pass},
         scan::Unit,
@@ -43,6 +44,7 @@ impl Comparison<'_> {
         &mut self,
         tree: &Tree,
         (stage, terms): (&str, impl borsh::BorshSerialize),
+        leash: Option<&Leash>,
         small: impl Fn(&mut Self, &[Unit]) -> Result<(), Error> + Sync,
         large: impl Fn(&mut Self, &Large) -> Result<(), Error>,
         host: impl FnOnce(&Rider) -> Result<T, Error> + Send,
@@ -63,25 +65,27 @@ impl Comparison<'_> {
             }
             Ok(())
         };
-        let rider = Rider { stage, tree, check: &check, is_taken: false.into() };
-        let meter =
-            Meter::behind(&format!("{stage} in large accounts"), (keys.len() - passed[1]) as u64, "accounts");
+        let rider = Rider { stage, tree, check: &check, leash, is_taken: false.into() };
         let ride = || {
-            let hosted = host(&rider)?;
+            let hosted = host(&rider).inspect_err(|_| leash.into_iter().for_each(Leash::slip))?;
             if !rider.is_taken.load(Relaxed) {
                 pass((tree, &keys), (stage, Some(&rider)), |_| Ok(()), |_, ()| Ok(()))?;
             }
             Ok(hosted)
         };
-        let check_large = |(number, key)| {
-            let mut found = blank.fresh();
-            large(&mut found, &Large::open(tree, key)?)?;
-            of_large.add(number, found);
-            meter.add(1);
+        let check_large = || {
+            leash.map_or(Ok(()), Leash::wait_for_quiet)?;
+            let left = (keys.len() - passed[1]) as u64;
+            let meter = Meter::behind(&format!("{stage} in large accounts"), left, "accounts");
+            for (number, key) in keys.iter().enumerate().skip(passed[1]) {
+                let mut found = blank.fresh();
+                large(&mut found, &Large::open(tree, key)?)?;
+                of_large.add(number, found);
+                meter.add(1);
+            }
             Ok(())
         };
-        let (hosted, ()) =
-            beside(ride, || keys.iter().enumerate().skip(passed[1]).try_for_each(check_large))?;
+        let (hosted, ()) = beside(ride, check_large)?;
         [of_small.into_inner(), of_large].into_iter().for_each(|it| self.merge(it.found));
         Ok(hosted)
     }

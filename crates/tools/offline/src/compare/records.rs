@@ -10,6 +10,7 @@ use super::{
 use crate::{
     Error, Finding,
     ledger::{
+        leash::Leash,
         lookup::block_of,
         parts::Rider,
         reader::{Logic, Opened, Reader, Record},
@@ -97,8 +98,8 @@ impl Comparison<'_> {
     pub fn every_record<T: Send>(
         &mut self,
         terms: &Terms,
-        old: &State,
-        new: &State,
+        [old, new]: [&State; 2],
+        leash: Option<&Leash>,
         host: impl FnOnce(&Rider) -> Result<T, Error> + Send,
     ) -> Result<T, Error> {
         let logics = [Logic::of(old)?, Logic::of(new)?];
@@ -132,6 +133,7 @@ impl Comparison<'_> {
         self.every_account(
             old.tree(),
             ("comparing records", inputs),
+            leash,
             small,
             |found, account| found.same_large(&pair, account),
             host,

@@ -267,7 +267,7 @@ fn replay(
         state = if block.header.height < traced {
             spill.run(&state, &block)?
         } else {
-            let applied = spill.apply(state.draft()?.tracing(), &block)?;
+            let applied = spill.apply(state.draft()?.tracing(), &block, &mut |_| ())?;
             each(&state, &block, &applied)?;
             applied.state
         };

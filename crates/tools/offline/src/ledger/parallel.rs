@@ -89,7 +89,7 @@ impl Packed {
 
 /// Headers and entries on their way into a trie.
 #[derive(Default)]
-pub struct Items([Batch; 2]);
+pub struct Items(pub [Batch; 2]);
 
 impl Items {
     pub fn push(&mut self, range: Range, key: &[u8], value: &[u8]) {

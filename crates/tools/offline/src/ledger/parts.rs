@@ -1,6 +1,7 @@
 //! Reads a whole ledger in order of account, once for all who need it.
 
 use super::{
+    leash::Leash,
     parallel::in_order,
     scan::{Key, LEDGER, Unit, cuts, ledger_items, take_account},
 };
@@ -36,6 +37,8 @@ pub struct Rider<'a> {
     pub stage: &'a str,
     pub tree: &'a Tree,
     pub check: &'a (dyn Fn(Part) -> Result<(), Error> + Sync),
+    /// What that pass follows.
+    pub leash: Option<&'a Leash>,
     /// Whether a pass has taken it along.
     pub is_taken: AtomicBool,
 }
@@ -60,7 +63,7 @@ pub fn pass<T: Send>(
         meter.add(items as u64);
         Ok(done)
     };
-    scan_parts(tree, large, work, collect)
+    scan_parts((tree, large), rider.and_then(|it| it.leash), work, collect)
 }
 
 /// The same for the accounts that are not `large`, with no rider or progress.
@@ -70,12 +73,12 @@ pub fn scan_accounts<T: Send>(
     work: impl Fn(Vec<Unit>) -> Result<T, Error> + Sync,
     collect: impl FnMut(Option<&Key>, T) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    scan_parts(tree, large, |part| work(part.accounts()?), collect)
+    scan_parts((tree, large), None, |part| work(part.accounts()?), collect)
 }
 
 fn scan_parts<T: Send>(
-    tree: &Tree,
-    large: &[Key],
+    (tree, large): (&Tree, &[Key]),
+    leash: Option<&Leash>,
     work: impl Fn(Part) -> Result<T, Error> + Sync,
     mut collect: impl FnMut(Option<&Key>, T) -> Result<(), Error>,
 ) -> Result<(), Error> {
@@ -92,5 +95,13 @@ fn scan_parts<T: Send>(
             (LEDGER.map(|range| tree.batch(range, start, end, usize::MAX)), large_at(start));
         Ok((large.filter(|key| start == *key), work(Part { number, batches: [headers?, entries?], large })?))
     };
-    in_order(0..cuts.len(), work, |(large, done)| collect(large, done))
+    let mut next = 0;
+    let mut up_to = |end: Option<&[u8]>| {
+        let end = cuts.partition_point(|cut| end.is_none_or(|end| &cut[..] < end));
+        in_order(std::mem::replace(&mut next, end)..end, work, |(large, done)| collect(large, done))
+    };
+    match leash {
+        Some(leash) => leash.follow(up_to),
+        None => up_to(None),
+    }
 }

@@ -187,7 +187,11 @@ pub fn past(account: &[u8]) -> Vec<u8> {
 
 /// One account with its entries.
 pub fn account(tree: &Tree, name: &str) -> Result<Option<Unit>, Error> {
-    let key = account_key(name).0;
+    account_at(tree, &account_key(name).0)
+}
+
+/// The same by its key.
+pub fn account_at(tree: &Tree, &key: &Key) -> Result<Option<Unit>, Error> {
     let Some(header) = tree.get(Range::Headers, &key)? else { return Ok(None) };
     let prefix = Item::parse(Range::Headers, &key, &header)?.entry_prefix(0)?;
     let is_own =

@@ -1,5 +1,6 @@
 //! The offline migration as a command: one snapshot in, one genesis folder out.
 
+pub mod changes;
 pub mod one_shot;
 pub mod overruled;
 pub mod prediction;

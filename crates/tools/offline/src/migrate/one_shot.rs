@@ -16,7 +16,7 @@ use crate::{
 };
 use serde::Serialize;
 use std::cmp::Reverse;
-use stepwise_engine::{Conversion, Converter, LIGHT_WEIGHT, RUN_ITEMS, item::Item};
+use stepwise_engine::{Conversion, Converter, LIGHT_WEIGHT, RUN_ITEMS, item::Item, registers::CellList};
 use stepwise_state::{Pages, Range, RootBuilder, Store, Tree, ledger_root_of};
 use stepwise_types::{Hash, Layout};
 use stepwise_vm::{Instance, Record, Runtime};
@@ -88,17 +88,25 @@ pub fn convert(
     rider: Option<&Rider>,
 ) -> Result<(Tree, Converted), Error> {
     let (mut builder, mut report) = (store.builder(), Converted::default());
-    let collect = |large: Option<&Key>, (pages, mut batch): ([Pages; 2], Converted)| {
+    let mut cells = (!logic.registers().is_empty()).then(|| Recount::of_pots(tree, logic)).transpose()?;
+    let paged =
+        |range, items| Ok::<_, Error>((logic.cells_of(tree, range, &items)?, Pages::of(range, items)?));
+    let mut add = |(list, pages): (CellList, Pages)| {
+        cells.iter_mut().try_for_each(|cells| cells.add(&list, false))?;
+        Ok::<_, Error>(builder.add(pages)?)
+    };
+    let collect = |large: Option<&Key>, (pages, mut batch): ([_; 2], Converted)| {
         if let Some(key) = large.filter(|_| logic.folds()) {
             let mut own = Batch::new(tree, logic)?;
             let account = own.large(Large::open(tree, key)?)?;
-            builder.push(Range::Headers, key, &account.header.1)?;
-            let work = |parts| Ok(Pages::of(Range::Entries, account.read(parts)?)?);
-            in_order(account.shares(), work, |pages| Ok(builder.add(pages)?))?;
-            let following = std::mem::replace(&mut batch, own.finish()?.1);
+            let mut header = stepwise_state::Batch::default();
+            header.push(key, &account.header.1);
+            add(paged(Range::Headers, header)?)?;
+            in_order(account.shares(), |parts| paged(Range::Entries, account.read(parts)?), &mut add)?;
+            let following = std::mem::replace(&mut batch, own.finish().1);
             batch.merge(following);
         }
-        pages.into_iter().try_for_each(|pages| builder.add(pages))?;
+        pages.into_iter().try_for_each(&mut add)?;
         report.merge(batch);
         Ok(())
     };
@@ -113,18 +121,18 @@ pub fn convert(
         if logic.folds() {
             part.clone().accounts()?.into_iter().try_for_each(|account| batch.account(account))?;
         }
-        batch.finish()
+        let ([headers, entries], report) = batch.finish();
+        Ok(([paged(Range::Headers, headers)?, paged(Range::Entries, entries)?], report))
     };
     pass((tree, &large_accounts(tree)?), ("converting", rider), work, collect)?;
     let mut converted = builder.finish()?;
-    if !logic.registers().is_empty() {
-        let cells = Recount::of_pots(tree, logic)?;
+    if let Some(cells) = cells {
         for money in [&cells.in_pots, &cells.given] {
             report.totals.merge(&Totals { before: money.clone(), after: money.clone() });
         }
         report.moved.merge(&cells.given);
         report.in_pots = cells.in_pots.clone();
-        converted = cells.store(&converted, store)?;
+        converted = cells.store_counted(&converted, store)?;
     }
     Ok((converted, report))
 }
@@ -290,21 +298,21 @@ impl<'a> Batch<'a> {
         Ok(())
     }
 
-    fn finish(mut self) -> Result<([Pages; 2], Converted), Error> {
+    fn finish(mut self) -> ([stepwise_state::Batch; 2], Converted) {
         self.kept.merge(&self.report.moved);
         self.report.totals = Totals { before: self.kept.clone(), after: self.kept };
-        Ok((self.out.pages()?, self.report))
+        (self.out.0, self.report)
     }
 }
 
 /// Asks a runtime for the money in items. One that it cannot read counts for nothing.
-struct Counter {
+pub(super) struct Counter {
     instance: Instance,
     holdings: Vec<u8>,
 }
 
 impl Counter {
-    fn new(runtime: &Runtime) -> Result<Self, Error> {
+    pub fn new(runtime: &Runtime) -> Result<Self, Error> {
         Ok(Self { instance: runtime.instance()?, holdings: Vec::new() })
     }
 
@@ -333,9 +341,17 @@ impl Counter {
 
     fn add_large(&mut self, account: &Large, sums: &mut Sums) -> Result<(), Error> {
         self.add(&account.header_item()?, sums)?;
-        account.shares().try_for_each(|parts| {
-            in_runs(Range::Entries, &account.read(parts)?, |stored| self.run(stored, sums))
-        })
+        account.shares().try_for_each(|parts| self.add_batch(Range::Entries, &account.read(parts)?, sums))
+    }
+
+    /// Counts items of its own layout.
+    pub fn add_batch(
+        &mut self,
+        range: Range,
+        items: &stepwise_state::Batch,
+        sums: &mut Sums,
+    ) -> Result<(), Error> {
+        in_runs(range, items, |stored| self.run(stored, sums))
     }
 
     fn add_all(&mut self, unit: &Unit, sums: &mut Sums) -> Result<(), Error> {
@@ -350,7 +366,7 @@ pub fn recount(tree: &Tree, logic: &Logic, rider: Option<&Rider>) -> Result<(Has
     let work = |part: &Part| {
         let (mut pages, mut sums, mut counter) = (Vec::new(), Sums::default(), Counter::new(runtime)?);
         for (range, items) in LEDGER.into_iter().zip(&part.batches) {
-            in_runs(range, items, |stored| counter.run(stored, &mut sums))?;
+            counter.add_batch(range, items, &mut sums)?;
             pages.push(Pages::of(range, items.clone())?);
         }
         Ok((pages, sums))

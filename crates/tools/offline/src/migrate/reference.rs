@@ -6,6 +6,7 @@ use crate::{
     folder::Folder,
     ledger::{large::large_accounts, parts::Rider, reader::Logic, scan::LEDGER},
     migrate::{
+        changes::{self, Recounted},
         one_shot,
         prediction::{Prediction, stores_headers},
         totals::Sums,
@@ -14,8 +15,9 @@ use crate::{
 use std::sync::atomic::Ordering::Relaxed;
 use stepwise_chain::Snapshot;
 use stepwise_engine::{Applied, ApplyError, Draft, Replay, State};
+use stepwise_inspect::Description;
 use stepwise_state::{Range, Scratch, Tree, Writing};
-use stepwise_types::{Block, Hash};
+use stepwise_types::{Block, Hash, Position};
 
 /// The weight of the blocks whose changes may wait in memory for one commit.
 const UNCOMMITTED_WEIGHT: u64 = 500_000_000;
@@ -59,17 +61,22 @@ impl Spill {
 
     /// Runs a finalized block as a validator does.
     pub fn run(&mut self, state: &State, block: &Block) -> Result<State, Unusable> {
-        Ok(self.apply(state.draft()?, block)?.state)
+        Ok(self.apply(state.draft()?, block, &mut |_| ())?.state)
     }
 
-    /// The same on a draft, with the whole result.
-    pub fn apply(&mut self, mut draft: Draft, block: &Block) -> Result<Applied, Unusable> {
+    /// The same on a draft, with the whole result. `reached` is told now and then how far the sweep is.
+    pub fn apply(
+        &mut self,
+        mut draft: Draft,
+        block: &Block,
+        reached: &mut dyn FnMut(&Position),
+    ) -> Result<Applied, Unusable> {
         Prediction::of_next_block(&self.scratch, draft.parent(), Default::default())?;
         if draft.is_heavy(&block.header)
             || block.header.sweep_steps > 0 && block.header.weight > UNCOMMITTED_WEIGHT
         {
             self.scratch.store.commit(draft.parent().tree(), &[]).map_err(Error::from)?;
-            draft.stage_steps(block.header.sweep_steps, &self.scratch.store)?;
+            draft.stage_steps(block.header.sweep_steps, &self.scratch.store, reached)?;
         }
         let next = match draft.apply(block) {
             Ok(applied) => applied,
@@ -82,6 +89,7 @@ impl Spill {
             }
         };
         self.after(block, next.state.tree())?;
+        next.state.position()?.iter().for_each(reached);
         Ok(next)
     }
 
@@ -102,6 +110,8 @@ pub struct Reference {
     spill: Spill,
     /// Its subfolder of the scratch folder.
     name: String,
+    /// The tree that was built and its money, with the code that both converted and counted all of it, if one did.
+    built: Option<(Tree, Sums, Hash)>,
 }
 
 impl Reference {
@@ -124,8 +134,12 @@ impl Reference {
         prediction.is_certain.store(false, Relaxed);
         scratch.store.commit(&tree, &[])?;
         let conversion = logic.migration.as_ref().filter(|_| converted.failing.count > 0);
+        let is_first = before.system().open_migration().is_none()
+            && before.system().layout <= logic.current.manifest().layout;
+        let built = tree.detached().filter(|_| is_first && converted.failing.count == 0);
+        let built = built.map(|tree| (tree, converted.totals.after.clone(), logic.current.hash()));
         let replay = Replay::new(before, tree, conversion.map(|(_, conversion)| conversion.clone()))?;
-        Ok((Self { replay, spill: Spill::new(scratch), name }, converted))
+        Ok((Self { replay, spill: Spill::new(scratch), name, built }, converted))
     }
 
     pub fn tree(&self) -> &Tree {
@@ -147,13 +161,31 @@ impl Reference {
     }
 
     /// The ledger root and the money, recomputed from the items alone.
-    pub fn recount(&self, logic: &Logic, rider: Option<&Rider>) -> Result<(Hash, Sums), Error> {
+    pub fn recount(&self, logic: &Logic) -> Result<(Hash, Sums), Error> {
+        let changes = self.recount_changes(logic, None)?;
+        changes.map_or_else(|| self.recount_all(logic, None), |it| Ok((it.root, it.money)))
+    }
+
+    /// The same by reading all of them.
+    pub fn recount_all(&self, logic: &Logic, rider: Option<&Rider>) -> Result<(Hash, Sums), Error> {
         one_shot::recount(self.tree(), logic, rider)
+    }
+
+    /// The same by reading those that calls have changed, if that settles it.
+    pub fn recount_changes(
+        &self,
+        logic: &Logic,
+        description: Option<&Description>,
+    ) -> Result<Option<Recounted>, Error> {
+        match self.built.as_ref().filter(|(.., code)| *code == logic.current.hash()) {
+            Some((built, money, _)) => changes::recount((built, money), self.tree(), logic, description),
+            None => Ok(None),
+        }
     }
 
     /// Gives back its disk space.
     pub fn discard(self, scratch: &Folder) -> Result<(), Error> {
-        drop((self.replay, self.spill));
+        drop((self.replay, self.spill, self.built));
         scratch.remove(&self.name)
     }
 }

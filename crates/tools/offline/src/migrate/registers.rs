@@ -17,7 +17,7 @@ use stepwise_engine::{
     item::Item,
     registers::{CellList, Counter, PotCell, decode_amount, encode_amount, is_gift_record, visit_pots},
 };
-use stepwise_state::{Range, Store, Tree};
+use stepwise_state::{Batch, Range, Store, Tree};
 use stepwise_types::account_in_words;
 use stepwise_vm::{Runtime, abi::Register};
 
@@ -35,6 +35,12 @@ pub struct Recount<'a> {
 }
 
 impl<'a> Recount<'a> {
+    /// Starts with no cells.
+    pub fn new(logic: &'a Logic) -> Result<Self, Error> {
+        let sorter = ItemSorter::new(ItemSorter::LEDGER_BYTES)?;
+        Ok(Self { logic, sorter, in_pots: Sums::default(), given: Sums::default() })
+    }
+
     /// Starts with the pots and the record of gifts, as they are once all of `tree` is converted.
     pub fn of_pots(tree: &Tree, logic: &'a Logic) -> Result<Self, Error> {
         let (registers, mut sorter) =
@@ -72,37 +78,49 @@ impl<'a> Recount<'a> {
         Ok(Self { logic, sorter, in_pots, given })
     }
 
-    /// Adds the cells of all records. One that did not convert counts only in the registers that are carried on.
+    /// Adds the cells of all records.
     pub fn add_records(&mut self, tree: &Tree) -> Result<(), Error> {
-        let (logic, manifest) = (self.logic, self.logic.current.manifest());
-        let meter = Meter::new("counting indexes and sums", ledger_items(tree), "items");
+        let (logic, meter) =
+            (self.logic, Meter::new("counting indexes and sums", ledger_items(tree), "items"));
         let count = |stretch: Stretch| {
-            let old_definers = logic.migration.as_ref().map_or(&[][..], |(_, it)| it.old_definers());
-            let (mut new, mut old) = (
-                (Counter::new(&logic.definers)?, CellList::default()),
-                (Counter::new(old_definers)?, CellList::default()),
-            );
-            let items = read_if(new.0.counts(stretch.range == Range::Entries), &stretch)?;
-            for (key, value) in items.iter() {
-                let item = Item::parse(stretch.range, key, value)?;
-                let (counter, cells) = if item.layout == manifest.layout { &mut new } else { &mut old };
-                if let Err(failure) = counter.count(&item, cells)?.result {
-                    let account = account_in_words(Names::new(tree).of(&item)?);
-                    return Err(Error::Refused(format!(
-                        "the code cannot give the cells of an item of {account}: {failure}"
-                    )));
-                }
-            }
+            let items =
+                read_if(Counter::new(&logic.definers)?.counts(stretch.range == Range::Entries), &stretch)?;
             meter.add(items.len() as u64);
-            Ok([new.1, old.1])
+            logic.cells_of(tree, stretch.range, &items)
         };
-        scan_stretches(tree, count, |lists: [CellList; 2]| {
-            let mut cells = lists
-                .iter()
-                .flat_map(CellList::iter)
-                .filter(|(key, _)| manifest.registers.iter().any(|it| it.number == key[0]));
-            cells.try_for_each(|(key, amount)| self.sorter.push(key, amount))
-        })
+        scan_stretches(tree, count, |cells| self.add(&cells, false))
+    }
+
+    /// Adds the cells of some records, or takes them away if those are `gone`.
+    pub fn add(&mut self, cells: &CellList, gone: bool) -> Result<(), Error> {
+        let registers = self.logic.registers();
+        let mut cells = cells.iter().filter(|(key, _)| registers.iter().any(|it| it.number == key[0]));
+        cells.try_for_each(|(key, amount)| self.push(key, amount, gone))
+    }
+
+    /// Sets stored cells that have come or `gone` against those of records, so that nothing is left if they agree.
+    /// A pot's cells have no record, and count as `money`. Says whether all are stored as a recount would store them.
+    pub fn offset(&mut self, stored: &Batch, gone: bool, money: &mut Sums) -> Result<bool, Error> {
+        let (mut is_canonical, mut again) = (true, Vec::new());
+        for (key, amount) in stored.iter() {
+            again.clear();
+            encode_amount(decode_amount(amount), &mut again);
+            is_canonical &= again == amount && decode_amount(amount) != 0;
+            match PotCell::read(self.logic.registers(), key, amount) {
+                Some(cell) => money.add_to(cell.asset, cell.bucket, cell.amount),
+                None => self.push(key, amount, !gone)?,
+            }
+        }
+        Ok(is_canonical)
+    }
+
+    fn push(&mut self, key: &[u8], amount: &[u8], is_negated: bool) -> Result<(), Error> {
+        if !is_negated {
+            return self.sorter.push(key, amount);
+        }
+        let mut negated = Vec::new();
+        encode_amount(-decode_amount(amount), &mut negated);
+        self.sorter.push(key, &negated)
     }
 
     /// Shows `visit` each cell's key and stored value, in order.
@@ -126,6 +144,11 @@ impl<'a> Recount<'a> {
     /// Counts the records of `tree`, and gives it those cells in place of its own.
     pub fn store(mut self, tree: &Tree, store: &Store) -> Result<Tree, Error> {
         self.add_records(tree)?;
+        self.store_counted(tree, store)
+    }
+
+    /// The same if they have been counted.
+    pub fn store_counted(self, tree: &Tree, store: &Store) -> Result<Tree, Error> {
         let mut builder = store.builder();
         self.finish(|key, value| Ok(builder.push(Range::Cells, key, value)?))?;
         Ok(tree.with_range_of(Range::Cells, &builder.finish()?))
@@ -135,6 +158,27 @@ impl<'a> Recount<'a> {
 impl Logic {
     pub fn registers(&self) -> &[Register] {
         &self.current.manifest().registers
+    }
+
+    /// The cells of some records of the accounts in `tree`. One that did not convert counts only in the registers that are carried on.
+    pub fn cells_of(&self, tree: &Tree, range: Range, records: &Batch) -> Result<CellList, Error> {
+        let mut cells = CellList::default();
+        if self.registers().is_empty() {
+            return Ok(cells);
+        }
+        let old_definers = self.migration.as_ref().map_or(&[][..], |(_, it)| it.old_definers());
+        let (mut new, mut old) = (Counter::new(&self.definers)?, Counter::new(old_definers)?);
+        for (key, value) in records.iter() {
+            let item = Item::parse(range, key, value)?;
+            let counter = if item.layout == self.current.manifest().layout { &mut new } else { &mut old };
+            if let Err(failure) = counter.count(&item, &mut cells)?.result {
+                let account = account_in_words(Names::new(tree).of(&item)?);
+                return Err(Error::Refused(format!(
+                    "the code cannot give the cells of an item of {account}: {failure}"
+                )));
+            }
+        }
+        Ok(cells)
     }
 
     /// About the size of the cells that the records of `tree` have under it, from its first accounts.
@@ -178,6 +222,6 @@ impl Logic {
     }
 }
 
-fn read_if(is_wanted: bool, stretch: &Stretch) -> Result<stepwise_state::Batch, Error> {
+fn read_if(is_wanted: bool, stretch: &Stretch) -> Result<Batch, Error> {
     if is_wanted { stretch.read() } else { Ok(Default::default()) }
 }

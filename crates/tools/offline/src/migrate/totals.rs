@@ -36,6 +36,10 @@ impl Sums {
         }
     }
 
+    pub fn subtract(&mut self, other: &Self) {
+        other.names().for_each(|(asset, bucket)| self.add_to(asset, bucket, -other.of(asset, bucket)));
+    }
+
     pub fn add_to(&mut self, asset: &[u8], bucket: &[u8], amount: I256) {
         match self.0.get_mut(asset).and_then(|buckets| buckets.get_mut(bucket)) {
             Some(sum) => *sum += amount,

@@ -65,12 +65,13 @@ impl Calls {
                 (own.map(|mut own| Box::new(move || own.next_call()) as Synthetic), rate * block_time_ms)
             }
             None => {
-                let standard = Traffic::over(state, seed, SAMPLE_ACCOUNTS, is_member)?.map(|mut traffic| {
-                    Box::new(move || {
-                        let (call, accounts) = (traffic.next_call(), traffic.accounts());
-                        (accounts[call.sender()].owner, call.to_json(accounts))
-                    }) as Synthetic
-                });
+                let standard =
+                    Traffic::lazily_over(state, seed, SAMPLE_ACCOUNTS, is_member)?.map(|mut traffic| {
+                        Box::new(move || {
+                            let (call, accounts) = (traffic.next_call(), traffic.accounts());
+                            (accounts[call.sender()].owner, call.to_json(accounts))
+                        }) as Synthetic
+                    });
                 (standard, traffic::calls_per_second(rate * block_time_ms))
             }
         };

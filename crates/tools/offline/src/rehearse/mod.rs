@@ -24,7 +24,14 @@ use crate::{
     Change, Converted, Error, Money, Overruled, Totals,
     compare::{self, Comparison, INTENT, Invariants, Review, Rules, Sides, Terms, script::Played},
     folder::Folder,
-    ledger::{large::large_accounts, parallel::beside, parts::Rider, reader::Logic, scan::ledger_items},
+    ledger::{
+        large::large_accounts,
+        leash::{Gait, Lead, leash},
+        parallel::beside,
+        parts::Rider,
+        reader::Logic,
+        scan::ledger_items,
+    },
     meter::Meter,
     migrate::{
         reference::{self, Reference},
@@ -56,7 +63,7 @@ use stepwise_types::{
     Genesis, Header, Params, Phase, Transaction,
     governance::{Ceiling, Mode},
 };
-use validator::{Peaks, UNPACKED_PART, Validator};
+use validator::{Peaks, Validator, unpacked_bytes};
 
 /// The highest rate of transfers. No block holds a slot's worth of more.
 const MAX_RATE: u64 = 100_000;
@@ -137,7 +144,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let enacting =
         |state: &State| state.rehearsal_as(code, mode, options.ceiling, params)?.map_err(Error::Refused);
     let logic = Logic::of_next_block(&enacting(old)?)?;
-    let room = reference::room_to_replay(&snapshot) + snapshot.store().live_bytes() / UNPACKED_PART;
+    let room = reference::room_to_replay(&snapshot) + unpacked_bytes(snapshot.store());
     let room = room + reference::room_to_convert(old.tree(), &logic)?;
     let scratch = Folder::beside(&snapshot, options.scratch.as_deref(), room)?;
     let forks = reference::fork(&snapshot, &scratch, "calls", Writing::Least)?.store;
@@ -151,20 +158,29 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let script = read_script(options, &enacted)?;
     let history = History::open(scratch.disk("history")?, Retention::default())?;
 
-    // The blocks run first, so that the checks' memory does not count as theirs.
-    let Live { last, supplies, costs, sample, mut pool, peaks, slots, returned } =
-        run_live(&snapshot, params, enacting, (options, &script), threads, &scratch, &history)?;
-    scratch.remove("live")?;
-    let (Sample { recorded, of_strangers, .. }, sampled) = (&sample, sample.calls.len() as u64);
-    let mut outcomes = Outcomes { sampled, recorded: *recorded, compared: 0, of_strangers: *of_strangers };
     let large = large_accounts(old.tree())?;
     let (mut comparison, rules) =
         (Comparison::accepting(&terms.accepted), Rules { terms: &terms, logic: &logic, large: &large });
-    let review = || Review::of(&compare::code(old, &old.system().code_hash)?, code);
-    let before = enacting(old)?;
-    let build = |rider: &Rider| Reference::build(&before, before.tree(), &logic, &scratch, Some(rider));
-    let (mut review, built) =
-        beside(review, || comparison.every_record(&terms, &enacted[0], &enacted[1], build))?;
+    let (before, (lead, leash)) = (enacting(old)?, leash(old.tree(), &logic, Gait::InTurns)?);
+    let compare = || {
+        // The blocks wait for it until it is dropped.
+        let leash = leash;
+        let build = |rider: &Rider| Reference::build(&before, before.tree(), &logic, &scratch, Some(rider));
+        comparison.every_record(&terms, enacted.each_ref(), Some(&leash), build)
+    };
+    let run = || {
+        let live =
+            run_live(&snapshot, (params, threads), enacting, (options, &script), lead, &scratch, &history)?;
+        scratch.remove("live")?;
+        Ok::<_, Error>((live, Review::of(&compare::code(old, &old.system().code_hash)?, code)?))
+    };
+    // If the blocks fail, so does the comparison, and theirs is the cause.
+    let (built, ran) = beside(|| Ok(compare()), || Ok(run()))?;
+    let ((Live { last, supplies, costs, sample, mut pool, peaks, slots, returned }, mut review), built) =
+        (ran?, built?);
+    let were_kept = compare::keeps_invariants(&comparison.changes);
+    let (Sample { recorded, of_strangers, .. }, sampled) = (&sample, sample.calls.len() as u64);
+    let mut outcomes = Outcomes { sampled, recorded: *recorded, compared: 0, of_strangers: *of_strangers };
     let trial = TrialOutlook::of([&old.unhindered(params)?, &before], built.1.weight, &sample.calls)?;
     let played;
     (outcomes.compared, played) =
@@ -177,8 +193,14 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
             accepted;
         !accepted
     });
-    let Offline { conversion, at_finish, disagreement } =
-        run_offline(&before, rules, (&last, pool.scheduled.blocks), &history, built, &mut comparison)?;
+    let Offline { conversion, at_finish, disagreement } = run_offline(
+        &before,
+        rules,
+        (&last, pool.scheduled.blocks),
+        &history,
+        built,
+        (&mut comparison, were_kept),
+    )?;
     let ends = [&Supplies::of(old)?, &supplies];
     let money = at_finish
         .map(|after| Money::between(Totals { before: conversion.totals.after.clone(), after }, ends));
@@ -348,13 +370,13 @@ struct Live {
     returned: Option<Returned>,
 }
 
-/// Runs blocks on a copy until the sweep has nothing more to do.
+/// Runs blocks on a copy until the sweep has nothing more to do. The comparison follows that on the `lead`.
 fn run_live(
     snapshot: &Snapshot,
-    params: Params,
+    (params, threads): (Params, NonZeroUsize),
     enacting: impl Fn(&State) -> Result<State, Error>,
     (options, script): (&RehearseOptions, &[Step]),
-    threads: NonZeroUsize,
+    mut lead: Lead,
     scratch: &Folder,
     history: &History,
 ) -> Result<Live, Error> {
@@ -370,7 +392,9 @@ fn run_live(
     let (mut costs, mut arriving) = (Vec::new(), calls.arriving(first)?);
 
     let cores = thread_pool(threads)?;
+    lead.wait();
     cores.install(|| validator.warm_up(arriving.clone()))?;
+    validator.lead = Some(lead);
     validator.start(enacting(&snapshot.state_in(&store, snapshot.genesis())?)?)?;
     let meter = Meter::new("migrating", ledger_items(old.tree()), "items");
     // A held state would keep the old layout's pages on disk.
@@ -385,8 +409,10 @@ fn run_live(
             scheduled::run(&mut validator, &mut calls, &cores, options.real_time)?;
             let (pool, peaks, slots) =
                 (take(&mut validator.pool), take(&mut validator.peaks), take(&mut validator.slots));
+            let lead = validator.lead.take();
             let go_back = || way_back::rehearse(validator, &mut calls, &cores, options, scratch);
             let returned = options.provisional.then(go_back).transpose()?;
+            lead.into_iter().for_each(Lead::release);
             return Ok(Live {
                 last,
                 supplies,
@@ -434,7 +460,7 @@ fn run_offline(
     (last, more): (&Header, u64),
     history: &History,
     (mut reference, conversion): (Reference, Converted),
-    comparison: &mut Comparison,
+    (comparison, were_kept): (&mut Comparison, bool),
 ) -> Result<Offline, Error> {
     if last.migration.phase.is_open() {
         return Ok(Offline { conversion, at_finish: None, disagreement: None });
@@ -452,8 +478,8 @@ fn run_offline(
                 when: " after the traffic",
             };
             let (root, money) = match height == last.height + more {
-                true => comparison.every_invariant(of, |rider| reference.recount(logic, rider))?,
-                false => reference.recount(logic, None)?,
+                true => comparison.every_invariant_and_recount(of, &reference, were_kept)?,
+                false => reference.recount(logic)?,
             };
             let live = block.header.ledger_root;
             disagreement = (root != live).then(|| format!("the offline root is {root}, not {live}"));

@@ -1,18 +1,29 @@
 //! Drives the node's own block production, with every job in line and no peers. It decides nothing about a block.
 
 use super::{BlockCost, machine::Bench, outlook::Slot, pool::Pool, waits::demands};
-use crate::{Error, ledger::reader::Names, meter::note, migrate::prediction::Prediction};
+use crate::{
+    Error,
+    ledger::{
+        leash::{Lead, STRETCH_BYTES},
+        reader::Names,
+    },
+    meter::note,
+    migrate::prediction::Prediction,
+};
 use std::{sync::Arc, time::Duration};
 use stepwise_chain::History;
 use stepwise_engine::{Applied, Stager, State, item::Item};
 use stepwise_producer::{
     Answer, Built, Event, Job, Offer, Output, Producer, Request, Work, pace::preparing_time,
 };
-use stepwise_state::Scratch;
+use stepwise_state::{Scratch, Store};
 use stepwise_types::{Block, Genesis, Hash, Transaction};
 
-/// Swept pages are written whole, as on a node. Beyond this part of the state, the oldest are packed while the clock stands still.
-pub const UNPACKED_PART: u64 = 12;
+/// Swept pages are written whole, as on a node. Beyond so many bytes, the oldest are packed while the clock stands still.
+/// That reads what they were made from, which must still be in the page cache.
+pub fn unpacked_bytes(store: &Store) -> u64 {
+    STRETCH_BYTES.min(store.live_bytes() / 12)
+}
 
 /// One validator that leads every block.
 pub struct Validator {
@@ -20,6 +31,11 @@ pub struct Validator {
     producer: Producer,
     bench: Bench,
     scratch: Scratch,
+    stager: Stager,
+    /// The pass that follows the stager while the clock stands still.
+    pub lead: Option<Lead>,
+    /// The memory that this pass has taken, and a validator would not.
+    lent_bytes: i64,
     /// The staging that waits for idle time.
     staging: Option<Job>,
     /// What running and committing the last block took.
@@ -57,6 +73,9 @@ impl Validator {
         let mut validator = Self {
             producer: Producer::new(&alone, None),
             bench: Bench::new(scratch.store.clone(), history, *state.chain_id()),
+            stager: Stager::new(scratch.store.clone()),
+            lead: None,
+            lent_bytes: 0,
             scratch,
             staging: None,
             busy: Duration::ZERO,
@@ -84,7 +103,8 @@ impl Validator {
     pub fn start(&mut self, state: State) -> Result<(), Error> {
         self.state = state.clone();
         Prediction::of_next_block(&self.scratch, &state, self.bench.predicting.clone())?;
-        self.tell(Event::Start(state, Stager::new(self.bench.store.clone()))).map(drop)
+        self.stager = Stager::new(self.bench.store.clone());
+        self.tell(Event::Start(state, self.stager.clone())).map(drop)
     }
 
     /// Stages until the clock reads `end`, and gives the time that took. Once nothing is left to stage, it idles.
@@ -93,7 +113,7 @@ impl Validator {
         while let Some(job) = self.staging.take_if(|_| self.bench.reading() < end) {
             let done = self.bench.running(|| job.run(&self.bench));
             self.tell(Event::Done(done))?;
-            self.pack()?;
+            self.catch_up()?;
         }
         let stopped = self.bench.reading();
         if is_real_time {
@@ -109,7 +129,6 @@ impl Validator {
         self.pool.admit(&parent, arriving)?;
         let Made { block, applied, set_aside, work, staging } =
             self.make(&parent, self.pool.offer(parent.rules().max_transactions_bytes), is_real_time)?;
-        self.pack()?;
         let header = &block.header;
         self.slots.push(Slot {
             arriving: arrived,
@@ -125,6 +144,7 @@ impl Validator {
         let disk_bytes = self.bench.store.disk_bytes() + self.bench.history.disk_bytes();
         self.peaks.disk_bytes = self.peaks.disk_bytes.max(disk_bytes);
         self.state = applied.state;
+        self.catch_up()?;
         let same = parent.system().open_migration().filter(|it| it.to == self.state.system().layout);
         let before = same.map_or(0, |migration| migration.progress.done());
         Ok(BlockCost {
@@ -209,14 +229,27 @@ impl Validator {
         Ok((answer, cost))
     }
 
-    fn pack(&self) -> Result<(), Error> {
-        Ok(self.scratch.pack(self.bench.store.live_bytes() / UNPACKED_PART)?)
+    /// Does the rehearsal's own work on what the stager has just read.
+    fn catch_up(&mut self) -> Result<(), Error> {
+        self.scratch.pack(unpacked_bytes(&self.bench.store))?;
+        let position = self.lead.as_ref().and_then(|_| self.stager.reach(&self.state));
+        if let Some((lead, position)) = self.lead.as_mut().zip(position).filter(|(lead, at)| lead.is_due(at))
+        {
+            let before = resident_bytes();
+            lead.reached(&position);
+            self.lent_bytes += resident_bytes().zip(before).map_or(0, |(now, before)| now - before);
+        }
+        Ok(())
     }
 
     fn sample_memory(&mut self) {
-        let now = memory_stats::memory_stats().map(|memory| memory.physical_mem as u64);
+        let now = resident_bytes().and_then(|all| u64::try_from(all - self.lent_bytes.max(0)).ok());
         self.peaks.rss_bytes = self.peaks.rss_bytes.max(now);
     }
+}
+
+fn resident_bytes() -> Option<i64> {
+    memory_stats::memory_stats().map(|memory| memory.physical_mem as i64)
 }
 
 fn unserved() -> Error {

@@ -76,7 +76,7 @@ pub(super) fn rehearse(
             break block.header;
         }
     };
-    let (root, _) = reference.recount(&logic, None)?;
+    let (root, _) = reference.recount(&logic)?;
     reference.discard(scratch)?;
     let disagreement = disagreement.or((root != last.ledger_root)
         .then(|| format!("the offline root after the return is {root}, not {}", last.ledger_root)));

@@ -128,6 +128,8 @@ pub struct Traffic {
     accounts: Vec<Account>,
     sampled: usize,
     tail: Option<Tail>,
+    /// Present if the accounts have come without their holds.
+    unread: Option<sample::Holds>,
     calls: ChaCha8Rng,
     reads: ChaCha8Rng,
     call_count: u64,
@@ -153,7 +155,29 @@ impl Traffic {
         sampled: usize,
         usable: Box<Usable>,
     ) -> Result<Option<Self>, Error> {
-        let accounts = sample(state, sampled, &usable)?;
+        Self::among(sample(state, sampled, &usable)?, state, (seed, sampled), usable)
+    }
+
+    /// The same calls, for a caller that can wait for a read between two. It reads an account's holds only once it
+    /// would release one, which spares a short run most of them. Its reads ask for no others.
+    pub fn lazily_over(
+        state: &State,
+        seed: u64,
+        sampled: usize,
+        usable: Box<Usable>,
+    ) -> Result<Option<Self>, Error> {
+        let traffic =
+            Self::among(sample::without_holds(state, sampled, &usable)?, state, (seed, sampled), usable)?;
+        let unread = Some(sample::Holds::of(state)?);
+        Ok(traffic.map(|traffic| Self { unread, ..traffic }))
+    }
+
+    fn among(
+        accounts: Vec<Account>,
+        state: &State,
+        (seed, sampled): (u64, usize),
+        usable: Box<Usable>,
+    ) -> Result<Option<Self>, Error> {
         let Some(last) = accounts.last().cloned() else { return Ok(None) };
         let mut traffic = Self::new(seed, accounts);
         if traffic.sampled == sampled {
@@ -179,6 +203,7 @@ impl Traffic {
             sampled: accounts.len(),
             accounts,
             tail: None,
+            unread: None,
             calls: stream(0),
             reads: stream(1),
             call_count: 0,
@@ -252,6 +277,16 @@ impl Traffic {
         Call::Transfer { from, to, amount }
     }
 
+    /// The next of an account's old holds to release.
+    fn oldest_hold(&mut self, index: usize) -> Option<u64> {
+        let account = &mut self.accounts[index];
+        if let Some(unread) = self.unread.as_ref().filter(|_| account.holds.is_empty()) {
+            // Whoever runs these calls reads those pages too, and reports what is wrong with them.
+            unread.fill(index, account).ok()?;
+        }
+        account.holds.get(self.released[index] as usize).copied()
+    }
+
     fn hold_operation(&mut self) -> Call {
         let account = zipf(&mut self.calls, self.sampled);
         if self.placed.len() >= OPEN_HOLDS
@@ -260,7 +295,7 @@ impl Traffic {
             return Call::ReleaseHold { account, hold };
         }
         if self.calls.random_bool(0.5)
-            && let Some(&hold) = self.accounts[account].holds.get(self.released[account] as usize)
+            && let Some(hold) = self.oldest_hold(account)
         {
             self.released[account] += 1;
             return Call::ReleaseHold { account, hold };

@@ -55,6 +55,34 @@ pub fn sample(
     limit: usize,
     usable: &(dyn Fn(&PublicKey) -> bool + Sync),
 ) -> Result<Vec<Account>, Error> {
+    let (mut accounts, holds) = (without_holds(state, limit, usable)?, Holds::of(state)?);
+    accounts.par_iter_mut().enumerate().try_for_each(|(index, account)| holds.fill(index, account))?;
+    Ok(accounts)
+}
+
+/// Gives the accounts of a sample their holds.
+pub struct Holds(Tree, Logic);
+
+impl Holds {
+    pub fn of(state: &State) -> Result<Self, Error> {
+        Ok(Self(state.tree().clone(), Logic::of(state)?))
+    }
+
+    /// For the account with this index in the sample.
+    pub fn fill(&self, index: usize, account: &mut Account) -> Result<(), Error> {
+        if index < ACCOUNTS_WITH_HOLDS {
+            account.holds = some_holds(&self.0, &mut self.1.reader(&self.0)?, &account.id, index + 1)?;
+        }
+        Ok(())
+    }
+}
+
+/// The accounts of a [`sample`], for which it reads only headers.
+pub fn without_holds(
+    state: &State,
+    limit: usize,
+    usable: &(dyn Fn(&PublicKey) -> bool + Sync),
+) -> Result<Vec<Account>, Error> {
     let (tree, logic) = (state.tree(), Logic::of(state)?);
     let (giant, total) = (most_entries(tree)?, tree.totals(Range::Headers).items);
     let meter = Meter::new("choosing accounts", total, "accounts");
@@ -86,11 +114,7 @@ pub fn sample(
         (wanted, passed) = (wanted.saturating_mul(shortfall), Some(worst));
     }
     chosen.par_sort_unstable_by_key(|(rank, _)| *rank);
-    let mut accounts: Vec<Account> = chosen.into_iter().take(limit).map(|(_, account)| account).collect();
-    accounts.par_iter_mut().take(ACCOUNTS_WITH_HOLDS).enumerate().try_for_each(|(index, account)| {
-        some_holds(tree, &mut logic.reader(tree)?, &account.id, index + 1).map(|holds| account.holds = holds)
-    })?;
-    Ok(accounts)
+    Ok(chosen.into_iter().take(limit).map(|(_, account)| account).collect())
 }
 
 /// The key of the account with the most entries, among those that evenly spaced probes hit.

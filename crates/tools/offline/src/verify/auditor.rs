@@ -2,13 +2,14 @@
 
 use super::{
     Audit, CorrectionAudit, Enactment, EnactmentKind, Meaning, MigrationAudit, meaning::Modules, modules,
+    opening::Opening,
 };
 use crate::{
     Converted, Error, Money, Totals,
-    compare::{Comparison, Invariants, Review, code, description_of},
+    compare::{Comparison, Invariants, Review, code, description_of, keeps_invariants},
     correct::takes_corrections,
     folder::Folder,
-    ledger::{parts::Rider, reader::Logic, scan::items_of_layout},
+    ledger::{reader::Logic, scan::items_of_layout},
     migrate::{
         one_shot::recount,
         reference::{Reference, Spill, room_to_convert},
@@ -17,14 +18,19 @@ use crate::{
     remote::Unusable,
     report::counters,
 };
+use std::thread::Scope;
 use stepwise_engine::State;
 use stepwise_state::Scratch;
 use stepwise_types::{Block, Hash, Header, Height, Phase, Seal};
+use stepwise_vm::Runtime;
 
 /// The state of an audit between two blocks.
-pub struct Auditor<'a> {
+pub struct Auditor<'r, 's, 'a> {
     state: State,
     spill: Spill,
+    scope: &'s Scope<'s, 'a>,
+    /// A migration whose reference is still being built. The report lacks it until then.
+    opening: Option<(Opening<'s>, State)>,
     /// Present while a migration is open, which is then the last of the report.
     reference: Option<Reference>,
     /// As of H-1 of the last migration.
@@ -39,18 +45,18 @@ pub struct Auditor<'a> {
     misreading: Option<(Hash, Vec<String>)>,
     scratch: &'a Folder,
     accepted: &'a [String],
-    report: &'a mut Audit,
+    report: &'r mut Audit,
 }
 
-impl<'a> Auditor<'a> {
+impl<'r, 's, 'a> Auditor<'r, 's, 'a> {
     /// Starts after `state`, which is stored in `store`.
     pub fn new(
         state: State,
         store: Scratch,
         last: Height,
-        scratch: &'a Folder,
+        (scratch, scope): (&'a Folder, &'s Scope<'s, 'a>),
         accepted: &'a [String],
-        report: &'a mut Audit,
+        report: &'r mut Audit,
     ) -> Self {
         report
             .corrections
@@ -58,6 +64,8 @@ impl<'a> Auditor<'a> {
         Self {
             state,
             spill: Spill::new(store),
+            scope,
+            opening: None,
             reference: None,
             supplies: Supplies::default(),
             old_items: 0,
@@ -73,7 +81,13 @@ impl<'a> Auditor<'a> {
     /// Checks the next block.
     pub fn run(&mut self, (block, seal): &(Block, Option<Seal>)) -> Result<(), Unusable> {
         self.enact()?;
-        let next = self.spill.run(&self.state, block)?;
+        let opening = &mut self.opening;
+        let mut reached = |position: &_| opening.iter_mut().for_each(|it| it.0.lead.reached(position));
+        let next = match self.spill.apply(self.state.draft()?, block, &mut reached) {
+            Ok(applied) => applied.state,
+            Err(wrong @ Unusable::False(_)) => return self.settle().and(Err(wrong)),
+            Err(error) => return Err(error),
+        };
         self.follow_correction(&next);
         for sequence in self.state.system().ballots.sequence..next.system().ballots.sequence {
             self.report.decisions.extend(next.decision(sequence)?);
@@ -82,13 +96,67 @@ impl<'a> Auditor<'a> {
         self.report.blocks_replayed += 1;
         self.report.replayed_height = block.header.height;
         self.report.transactions_replayed += block.body.transactions.len() as u64;
-        if let Some(reference) = &mut self.reference {
-            reference.apply(block, &self.state.runtime()?)?.map_err(Unusable::False)?;
-            self.migration().items = block.header.migration;
-            if block.header.migration.phase == Phase::Finished {
-                self.close(&block.header, seal.clone())?;
-            }
+        let is_sweeping = block.header.migration.phase == Phase::Migrating;
+        if let Some((opening, _)) = &mut self.opening
+            && is_sweeping
+            && opening.put_off(block)?
+        {
+            return Ok(());
         }
+        self.settle()?;
+        self.replay(block, &self.state.runtime()?)?;
+        if self.reference.is_some() && block.header.migration.phase == Phase::Finished {
+            self.close(&block.header, seal.clone())?;
+        }
+        Ok(())
+    }
+
+    /// Runs a block's calls on the reference, if there is one.
+    fn replay(&mut self, block: &Block, runtime: &Runtime) -> Result<(), Unusable> {
+        if let Some(reference) = &mut self.reference {
+            reference.apply(block, runtime)?.map_err(Unusable::False)?;
+            self.migration().items = block.header.migration;
+        }
+        Ok(())
+    }
+
+    /// Waits for a reference that is being built, and brings it up to date. No other code is enacted until then.
+    fn settle(&mut self) -> Result<(), Unusable> {
+        let Some((opening, before)) = self.opening.take() else { return Ok(()) };
+        let ((meaning, built), mut blocks) = opening.finish()?;
+        self.begin(&before, meaning, built)?;
+        let runtime = before.as_enacted()?.runtime()?;
+        blocks.try_for_each(|block| self.replay(&block?, &runtime))
+    }
+
+    /// Opens the report of the migration that follows `before`.
+    fn begin(
+        &mut self,
+        before: &State,
+        meaning: Meaning,
+        (reference, converted): (Reference, Converted),
+    ) -> Result<(), Error> {
+        let (from, to) = (before.system().layout, before.as_enacted()?.system().layout);
+        self.old_items = if to < from { items_of_layout(before.tree(), from)? } else { converted.items };
+        (self.reference, self.supplies) = (Some(reference), Supplies::of(before)?);
+        self.report.migrations.push(MigrationAudit {
+            from,
+            to,
+            enactment_height: before.height() + 1,
+            finish_height: None,
+            return_height: None,
+            ledger_root_before: before.header().ledger_root,
+            conversions: vec![converted],
+            meaning,
+            last_modules: None,
+            money: None,
+            items: Default::default(),
+            counts_close: false,
+            offline_root: None,
+            ledger_root: None,
+            headers: Vec::new(),
+            seal: None,
+        });
         Ok(())
     }
 
@@ -121,13 +189,14 @@ impl<'a> Auditor<'a> {
     }
 
     /// Records the code that the next block enacts, if any, and has the reference convert with it.
-    fn enact(&mut self) -> Result<(), Error> {
+    fn enact(&mut self) -> Result<(), Unusable> {
         let (state, height) = (self.state.clone(), self.state.height() + 1);
         let Some(pending) =
             state.system().pending.as_ref().filter(|pending| pending.upgrade.height == height)
         else {
             return Ok(());
         };
+        self.settle()?;
         let code_hash = pending.upgrade.code_hash;
         let logic = Logic::of_next_block(&state)?;
         let (from, to) = (state.system().layout, pending.upgrade.layout);
@@ -165,37 +234,15 @@ impl<'a> Auditor<'a> {
 
         if from != to {
             self.scratch.grow(room_to_convert(state.tree(), &logic)?)?;
-            let (meaning, (reference, converted)) = match kind {
-                EnactmentKind::Return => {
-                    (Meaning::of_return(&state, self.accepted)?, self.turn_back(&logic)?)
-                }
-                _ => {
-                    let build = |rider: &Rider| {
-                        Reference::build(&state, state.tree(), &logic, self.scratch, Some(rider))
-                    };
-                    Meaning::along(&state, &Modules::first(&state, code_hash)?, self.accepted, build)?
-                }
-            };
-            self.old_items = if to < from { items_of_layout(state.tree(), from)? } else { converted.items };
-            (self.reference, self.supplies) = (Some(reference), Supplies::of(&state)?);
-            self.report.migrations.push(MigrationAudit {
-                from,
-                to,
-                enactment_height: height,
-                finish_height: None,
-                return_height: None,
-                ledger_root_before: state.header().ledger_root,
-                conversions: vec![converted],
-                meaning,
-                last_modules: None,
-                money: None,
-                items: Default::default(),
-                counts_close: false,
-                offline_root: None,
-                ledger_root: None,
-                headers: Vec::new(),
-                seal: None,
-            });
+            if kind == EnactmentKind::Return {
+                let (meaning, built) = (Meaning::of_return(&state, self.accepted)?, self.turn_back(&logic)?);
+                self.begin(&state, meaning, built)?;
+            } else {
+                let modules = Modules::first(&state, code_hash)?;
+                let opening =
+                    Opening::start(self.scope, (state.clone(), logic, modules), self.accepted, self.scratch)?;
+                self.opening = Some((opening, state));
+            }
         } else if kind == EnactmentKind::Repair
             && self.migration().conversions.last().is_some_and(|last| last.failing.count > 0)
             && let Some(earlier) = self.reference.take()
@@ -261,21 +308,20 @@ impl<'a> Auditor<'a> {
         self.report.problems.extend(self.misreading.take().into_iter().flat_map(|(_, found)| found));
         modules::judge(&self.state, false, self.accepted, self.report)?;
         if self.checked != Some(self.height()) {
-            self.check_invariants(|_| Ok(()))?;
+            self.check_invariants(|found, of| found.every_invariant(of, |_| Ok(())))?;
         }
         self.note_last_modules()
     }
 
-    fn check_invariants<T: Send>(
+    fn check_invariants<T>(
         &mut self,
-        host: impl FnOnce(Option<&Rider>) -> Result<T, Error> + Send,
+        check: impl FnOnce(&mut Comparison, Invariants) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let (logic, description) = (Logic::of(&self.state)?, description_of(&self.state)?);
         let (mut found, when) =
             (Comparison::accepting(self.accepted), format!(" at height {}", self.height()));
         let (tree, description) = (self.state.tree(), description.as_ref());
-        let hosted =
-            found.every_invariant(Invariants { tree, logic: &logic, description, when: &when }, host)?;
+        let hosted = check(&mut found, Invariants { tree, logic: &logic, description, when: &when })?;
         self.report.broken_invariants.merge(found.invariants);
         self.report.invariant_changes.extend(found.changes);
         self.checked = Some(self.height());
@@ -298,10 +344,12 @@ impl<'a> Auditor<'a> {
     fn close(&mut self, header: &Header, seal: Option<Seal>) -> Result<(), Error> {
         let reference = self.reference.take().expect("a migration is open");
         let logic = Logic::of(&self.state)?;
+        let were_kept = keeps_invariants(&self.migration().meaning.changes);
         // If the audit ends here, one reading serves both.
         let (offline_root, after) = match header.height == self.last && !self.awaits_correction()? {
-            true => self.check_invariants(|rider| reference.recount(&logic, rider))?,
-            false => reference.recount(&logic, None)?,
+            true => self
+                .check_invariants(|found, of| found.every_invariant_and_recount(of, &reference, were_kept))?,
+            false => reference.recount(&logic)?,
         };
         let mut before = Sums::default();
         let is_return = self.migration().is_return();
@@ -341,7 +389,8 @@ impl<'a> Auditor<'a> {
     }
 
     /// Ends the audit after the last block.
-    pub fn finish(mut self) -> Result<(), Error> {
+    pub fn finish(mut self) -> Result<(), Unusable> {
+        self.settle()?;
         self.end_layout()?;
         let header = self.state.header().clone();
         let has_registers = !self.state.system().registers().is_empty();

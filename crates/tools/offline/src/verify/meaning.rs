@@ -9,7 +9,7 @@ use crate::{
     compare::{Comparison, Direction, Terms, description_of, show_changes},
     correct::history::state_at,
     folder::Folder,
-    ledger::parts::Rider,
+    ledger::{leash::Leash, parts::Rider},
     remote::{Remote, Unusable},
 };
 use indicatif::HumanCount;
@@ -105,7 +105,7 @@ pub struct Meaning {
 impl Meaning {
     /// `before` is the state of H-1.
     pub(crate) fn of(before: &State, modules: &Modules, accepted: &[String]) -> Result<Self, Error> {
-        Ok(Self::along(before, modules, accepted, |_| Ok(()))?.0)
+        Ok(Self::along(before, modules, accepted, None, |_| Ok(()))?.0)
     }
 
     /// The same on a pass that `host` makes anyway.
@@ -113,12 +113,19 @@ impl Meaning {
         before: &State,
         modules: &Modules,
         accepted: &[String],
+        leash: Option<&Leash>,
         host: impl FnOnce(&Rider) -> Result<T, Error> + Send,
     ) -> Result<(Self, T), Error> {
         let converted = before.read_by(&modules.code, &modules.converters)?;
         let converters = modules.converters.iter().map(|code| Hash::of(code)).collect();
-        let (meaning, hosted) =
-            Self::between(before, &converted, modules.layout.as_ref(), accepted, Direction::Forward, host)?;
+        let (meaning, hosted) = Self::between(
+            [before, &converted],
+            modules.layout.as_ref(),
+            accepted,
+            Direction::Forward,
+            leash,
+            host,
+        )?;
         Ok((Self { converters, ..meaning }, hosted))
     }
 
@@ -126,7 +133,9 @@ impl Meaning {
     /// new code does for these.
     pub(crate) fn of_return(before: &State, accepted: &[String]) -> Result<Self, Error> {
         let (mut meaning, ()) =
-            Self::between(&before.as_enacted()?, before, None, accepted, Direction::Return, |_| Ok(()))?;
+            Self::between([&before.as_enacted()?, before], None, accepted, Direction::Return, None, |_| {
+                Ok(())
+            })?;
         // The new layout's invariants end here.
         meaning.changes.retain(|kind, _| !kind.starts_with("invariant."));
         meaning.broken_invariants = Findings::default();
@@ -145,7 +154,9 @@ impl Meaning {
             before.read_by(&modules.code, &modules.converters)?
         };
         let (meaning, ()) =
-            Self::between(&old, &before.as_enacted()?, None, accepted, Direction::Forward, |_| Ok(()))?;
+            Self::between([&old, &before.as_enacted()?], None, accepted, Direction::Forward, None, |_| {
+                Ok(())
+            })?;
         // The invariants are judged at the layout's end, after any correction.
         Ok(Self { broken_invariants: Findings::default(), ..meaning })
     }
@@ -159,24 +170,24 @@ impl Meaning {
     ) -> Result<(Self, T), Error> {
         if state.system().open_migration().is_none() {
             let modules = Modules { code: code.to_vec(), converters: vec![code.to_vec()], layout: None };
-            return Self::along(state, &modules, accepted, host);
+            return Self::along(state, &modules, accepted, None, host);
         }
         let enacting = state.rehearsal(code, Default::default(), *state.params())?.map_err(Error::Refused)?;
-        Self::between(state, &enacting.as_enacted()?, None, accepted, Direction::Forward, host)
+        Self::between([state, &enacting.as_enacted()?], None, accepted, Direction::Forward, None, host)
     }
 
     /// The two states store the same items.
     fn between<T: Send>(
-        old: &State,
-        new: &State,
+        [old, new]: [&State; 2],
         layout: Option<&Description>,
         accepted: &[String],
         direction: Direction,
+        leash: Option<&Leash>,
         host: impl FnOnce(&Rider) -> Result<T, Error> + Send,
     ) -> Result<(Self, T), Error> {
         let terms = Terms::between(old, new, layout, accepted, direction)?;
         let mut comparison = Comparison::on(&terms);
-        let hosted = comparison.every_record(&terms, old, new, host)?;
+        let hosted = comparison.every_record(&terms, [old, new], leash, host)?;
         let meaning = Self {
             code_hash: new.system().code_hash,
             converters: Vec::new(),

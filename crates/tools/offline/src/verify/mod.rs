@@ -9,6 +9,7 @@ mod auditor;
 mod corrections;
 mod meaning;
 mod modules;
+mod opening;
 mod report;
 #[cfg(test)]
 mod tests;
@@ -33,6 +34,7 @@ use std::{
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
+    thread::{self, Scope},
 };
 use stepwise_chain::{Snapshot, Source};
 use stepwise_client::Nodes;
@@ -222,7 +224,9 @@ fn replay(
     remote.follow_validators(snapshot)?;
     let scratch = |bytes| Folder::beside(snapshot, options.scratch.as_deref(), bytes);
     let bytes = reference::room_to_replay(snapshot);
-    replay_blocks(snapshot, remote, options, &scratch(bytes)?, report)?;
+    let folder = scratch(bytes)?;
+    thread::scope(|scope| replay_blocks(snapshot, remote, options, (&folder, scope), report))?;
+    drop(folder);
     corrections::audit((snapshot, remote), || scratch(bytes), &options.accepted, report)?;
     for migration in &mut report.migrations {
         if let Some(finish) = migration.headers.first() {
@@ -232,11 +236,11 @@ fn replay(
     meaning::audit((snapshot, remote), || scratch(bytes), &options.accepted, report)
 }
 
-fn replay_blocks(
+fn replay_blocks<'s, 'a>(
     snapshot: &Snapshot,
     remote: &Remote,
-    options: &VerifyOptions,
-    scratch: &Folder,
+    options: &'a VerifyOptions,
+    (scratch, scope): (&'a Folder, &'s Scope<'s, 'a>),
     report: &mut Audit,
 ) -> Result<(), Unusable> {
     let (until, store) = (options.until, reference::fork(snapshot, scratch, "chain", Writing::Least)?);
@@ -249,7 +253,7 @@ fn replay_blocks(
     };
     let meter = Meter::replaying(last - from);
     let mut blocks = remote.blocks(state.header().clone());
-    let mut auditor = Auditor::new(state, store, last, scratch, &options.accepted, report);
+    let mut auditor = Auditor::new(state, store, last, (scratch, scope), &options.accepted, report);
     // No header shows a correction, so the blocks are read for as long as there may be one.
     while auditor.height() < last || auditor.height() < checked && auditor.awaits_correction()? {
         if auditor.height() == last {

@@ -89,6 +89,16 @@ fn accounts_outside_the_sample_get_the_same_traffic_as_inside() {
 }
 
 #[test]
+fn traffic_that_reads_holds_lazily_makes_the_same_calls() {
+    let (out, _) = generated(Profile::Standin, 500, 1);
+    let [eager, lazy] = [Traffic::over, Traffic::lazily_over].map(|over| {
+        let mut traffic = over(&open(out.path()), 1, 400, Box::new(|_| true)).unwrap().unwrap();
+        Vec::from_iter((0..5000).map(|_| traffic.next_call()))
+    });
+    assert!(eager == lazy && lazy.iter().any(|call| matches!(call, Call::ReleaseHold { .. })));
+}
+
+#[test]
 fn a_folder_with_files_is_refused_and_left_alone() {
     let (out, founded) = generated(Profile::Standin, 10, 1);
     let again = generate(Recipe { profile: Profile::Standin, accounts: 20, seed: 1 }, out.path());

@@ -98,6 +98,23 @@ fn invariants_are_checked_on_every_record_before_and_after_the_traffic() {
     assert_eq!(broken("header.original.available < 1000200"), [after].into());
 }
 
+/// After the traffic, only accounts that may have lost an invariant are read again.
+#[test]
+fn an_invariant_over_entries_is_checked_again_after_a_payment_or_a_hold() {
+    for invariant in [
+        "header.original.available + entries.len() * 0 < 1000200",
+        r#"entries.all(|hold| !hold.memo.starts_with("card authorization"))"#,
+    ] {
+        let code =
+            redescribed(MARROW_V2, |it| it["expectations"]["invariants"]["header.owner"] = json!(invariant));
+        let broken = rehearse(&ledger().path, &code, &options()).unwrap().broken_invariants.listed;
+        assert_eq!(
+            BTreeSet::from_iter(broken.iter().map(|it| &*it.item)),
+            ["header after the traffic"].into()
+        );
+    }
+}
+
 #[test]
 fn calls_on_a_large_account_of_a_fold_are_compared() {
     let ledger = ledger_with_a_large_account();

@@ -325,8 +325,8 @@ fn a_cent_between_the_chain_and_the_reference_is_caught() {
         chain.commit(proposal, true);
     }
     let finalized = chain.state.tree();
-    assert_ne!(reference.recount(&logic, None).unwrap().0, finalized.ledger_root());
-    assert_eq!(reference.recount(&logic, None).unwrap().0, lose_a_cent(finalized).ledger_root());
+    assert_ne!(reference.recount(&logic).unwrap().0, finalized.ledger_root());
+    assert_eq!(reference.recount(&logic).unwrap().0, lose_a_cent(finalized).ledger_root());
 }
 
 /// A request that nobody attends to runs into its time limit, and converting a ledger takes minutes.

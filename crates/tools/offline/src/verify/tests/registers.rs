@@ -2,7 +2,7 @@ use super::*;
 use crate::{
     Format,
     fixture::{exported, open},
-    migrate::one_shot::recount,
+    migrate::{changes, one_shot::recount},
 };
 use serde_json::{Value, json};
 use stepwise_fixtures::tally::*;
@@ -65,6 +65,29 @@ async fn registers_that_are_built_repaired_carried_returned_from_and_retired_equ
     let wrong = tree.apply(Range::Cells, vec![(vec![POSITION, 1], Some(vec![7]))]).unwrap();
     assert_ne!(wrong.ledger_root(), tree.ledger_root());
     assert_eq!(recount(&wrong, &logic, None).unwrap().0, tree.ledger_root());
+}
+
+#[test]
+fn a_recount_of_what_calls_changed_equals_one_of_all_items_and_trusts_no_cell() {
+    let mut chain = opened(&[BY_OWNER]);
+    enact(&mut chain, &giving(), Mode::Final);
+    chain.sweep();
+    let (built, logic) = (chain.state.tree().clone(), Logic::of(&chain.state).unwrap());
+    let calls = [
+        json!({"edit": {"account": "a40", "owner": 3}}),
+        json!({"hold": {"account": "a0", "hold": 9, "amount": 1}}),
+        json!({"collect": {"account": "a1", "key": 2, "extra": 0}}),
+    ];
+    send(&mut chain, &calls);
+    let (tree, money) = (chain.state.tree(), recount(&built, &logic, None).unwrap().1);
+    let of = |tree| changes::recount((&built, &money), tree, &logic, None).unwrap();
+    let (found, (root, after)) = (of(tree).unwrap(), recount(tree, &logic, None).unwrap());
+    assert!(found.root == root && built.root(Range::Cells) != tree.root(Range::Cells));
+    assert!(crate::Totals { before: found.money, after }.lines().all(|it| it.before == it.after));
+
+    let stray = tree.apply(Range::Cells, vec![(vec![POSITION, 1], Some(vec![7]))]).unwrap();
+    let stale = tree.with_range_of(Range::Cells, &built);
+    assert!(of(&stray).is_none() && of(&stale).is_none());
 }
 
 #[tokio::test(flavor = "multi_thread")]
