@@ -165,9 +165,11 @@ impl RootBuilder {
             while let Some((_, summary)) = kept.next_if(|(before, _)| *before == index) {
                 builder.keep(summary)?;
             }
-            (index < items.len())
-                .then(|| builder.push(items.key(index), items.value(index), &mut Discard))
-                .unwrap_or(Ok(()))
+            if index < items.len() {
+                builder.push(items.key(index), items.value(index), &mut Discard)
+            } else {
+                Ok(())
+            }
         });
         added.is_ok()
     }

@@ -128,7 +128,7 @@ impl Instance {
 
     /// Answers a query.
     pub fn query(&mut self, request: &str, ledger: &mut dyn Ledger) -> Result<Metered<String>, Stop> {
-        self.call(EntryPoint::Query, request.as_bytes(), Some(Session::new(ledger, None)), line)
+        self.call(EntryPoint::Query, request.as_bytes(), Some(Session::new(ledger, None)), owned_line)
     }
 
     /// [`Self::convert_giving`], without the account's id and the gifts.
@@ -182,7 +182,7 @@ impl Instance {
         let (layout, settings) = (self.runtime.manifest().layout, account == abi::SETTINGS_ACCOUNT);
         abi::write_short(account.as_bytes(), &mut self.head);
         abi::Item { layout, settings, entry }.write(&mut self.head);
-        self.call_pure(EntryPoint::Export, body, line)
+        self.call_pure(EntryPoint::Export, body, owned_line)
     }
 
     #[inline]
@@ -231,10 +231,16 @@ impl Drop for Instance {
     }
 }
 
-fn line(output: &[u8]) -> Result<String, Failure> {
+fn owned_line(output: &[u8]) -> Result<String, Failure> {
+    line(output).map(str::to_owned)
+}
+
+/// Checks a module's answer or row.
+#[inline]
+pub fn line(output: &[u8]) -> Result<&str, Failure> {
     if output.len() > MAX_TEXT_BYTES {
         return Err(Failure::Trapped(format!("an answer or a row may have at most {MAX_TEXT_BYTES} bytes")));
     }
     let line = str::from_utf8(output).ok().filter(|text| !text.contains('\n'));
-    line.map(str::to_owned).ok_or_else(|| Failure::trapped("an answer or a row must be one line of UTF-8"))
+    line.ok_or_else(|| Failure::trapped("an answer or a row must be one line of UTF-8"))
 }

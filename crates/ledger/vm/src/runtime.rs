@@ -4,10 +4,10 @@ use crate::host::{self, Host};
 use crate::limits::NATIVE_STACK_BYTES;
 use crate::machine::Machine;
 use crate::totals::{buckets_of, is_first_module};
-use crate::{Fault, Instance, Manifest, Refusal, check, instrument, stack};
+use crate::{Fault, Instance, Manifest, Refusal, Viewer, check, instrument, stack};
 use parking_lot::Mutex;
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use stepwise_abi::{Bucket, OwnerPlace};
 use stepwise_types::Hash;
 use wasmtime::{Config, Engine, InstancePre, Module, WasmFeatures};
@@ -39,6 +39,14 @@ struct Compiled {
     native_stack: Option<u64>,
     image: Arc<[u8]>,
     idle: Mutex<Vec<Machine>>,
+    code: Box<[u8]>,
+    swift: OnceLock<Result<Swift, Fault>>,
+}
+
+/// The same module as [`instrument::swift`] rewrites it.
+struct Swift {
+    module: InstancePre<Host>,
+    idle: Mutex<Vec<Machine>>,
 }
 
 impl Runtime {
@@ -49,7 +57,7 @@ impl Runtime {
             instrument::instrument(&outline).map_err(|error| Fault(error.to_string()))?;
         let module = link(&instrumented).map_err(Fault::of)?;
         let native_stack = stack::native_bound(module.module(), &frames);
-        let first = Machine::new(&module, None)?;
+        let first = Machine::new(&module, None, false)?;
         let (image, idle) = (first.image(), Mutex::new(vec![first]));
         let hash = Hash::of(code);
         let buckets = buckets_of(&hash, &manifest);
@@ -63,6 +71,8 @@ impl Runtime {
             native_stack,
             image,
             idle,
+            code: code.into(),
+            swift: OnceLock::new(),
         })))
     }
 
@@ -98,17 +108,42 @@ impl Runtime {
 
     /// An instance from the pool, or a new one. Dropping it gives it back.
     pub fn instance(&self) -> Result<Instance, Fault> {
+        Ok(Instance::new(self.clone(), self.machine()?))
+    }
+
+    /// Compiles it a second time, for its later viewers. That takes as long as some 100,000 calls, and saves a fifth of each.
+    pub fn hasten(&self) -> Result<(), Fault> {
+        let compile = || {
+            let (_, outline) = check::outline(&self.0.code).map_err(|error| Fault(error.to_string()))?;
+            let swift = instrument::instrument_swift(&outline).map_err(|error| Fault(error.to_string()))?;
+            Ok(Swift { module: link(&swift).map_err(Fault::of)?, idle: Mutex::default() })
+        };
+        self.0.swift.get_or_init(compile).as_ref().map(drop).map_err(Fault::clone)
+    }
+
+    /// What one thread needs for rows and answers.
+    pub fn viewer(&self) -> Result<Viewer, Fault> {
+        Ok(Viewer::new(self.clone(), self.swift_machine().transpose()?))
+    }
+
+    pub(crate) fn swift_machine(&self) -> Option<Result<Machine, Fault>> {
+        let Swift { module, idle } = self.0.swift.get()?.as_ref().ok()?;
+        let idle = idle.lock().pop();
+        Some(idle.map_or_else(|| Machine::new(module, Some(self.0.image.clone()), true), Ok))
+    }
+
+    pub(crate) fn machine(&self) -> Result<Machine, Fault> {
         let idle = self.0.idle.lock().pop();
-        let machine = idle.map_or_else(|| self.fresh_machine(), Ok)?;
-        Ok(Instance::new(self.clone(), machine))
+        idle.map_or_else(|| self.fresh_machine(), Ok)
     }
 
     pub(crate) fn fresh_machine(&self) -> Result<Machine, Fault> {
-        Machine::new(&self.0.module, Some(self.0.image.clone()))
+        Machine::new(&self.0.module, Some(self.0.image.clone()), false)
     }
 
     pub(crate) fn give_back(&self, machine: Machine) {
-        let mut idle = self.0.idle.lock();
+        let swift = self.0.swift.get().and_then(|it| it.as_ref().ok()).filter(|_| machine.is_swift);
+        let mut idle = swift.map_or(&self.0.idle, |it| &it.idle).lock();
         if idle.len() < MAX_IDLE_INSTANCES {
             idle.push(machine);
         }
@@ -127,6 +162,8 @@ pub(crate) fn link(module: &[u8]) -> wasmtime::Result<InstancePre<Host>> {
         .wasm_features(WasmFeatures::all(), false)
         .wasm_features(check::FEATURES | WasmFeatures::MULTI_MEMORY | WasmFeatures::MULTI_VALUE, true)
         .wasm_features(WasmFeatures::SIMD, true)
+        // Only our own hints get here, since the rewriter copies no custom section.
+        .wasm_branch_hinting(true)
         .max_wasm_stack(NATIVE_STACK_BYTES)
         // No call is asynchronous, but wasmtime insists that such a stack would be large enough.
         .async_stack_size(NATIVE_STACK_BYTES)

@@ -10,11 +10,11 @@ use crate::gas;
 use wasm_encoder::{BlockType, Function, InstructionSink, ValType};
 use wasmparser::{FuncType, Operator};
 
-struct Instruction<'a> {
-    operator: Operator<'a>,
-    bytes: &'a [u8],
+pub(super) struct Instruction<'a> {
+    pub operator: Operator<'a>,
+    pub bytes: &'a [u8],
     /// The height of the operand stack afterwards.
-    height: usize,
+    pub height: usize,
 }
 
 /// Where a count is kept.
@@ -55,26 +55,20 @@ pub(super) fn rewrite(
     mut lean: Option<&mut Lean>,
 ) -> wasmparser::Result<(Function, u64)> {
     let instructions = read(original)?;
-    let mut locals = Vec::new();
-    for group in original.body.get_locals_reader()? {
-        let (count, kind) = group?;
-        locals.push((count, integer(&kind)));
-    }
-    let local_count = signature.params().len() as u32 + locals.iter().map(|(count, _)| count).sum::<u32>();
+    let (mut locals, local_count) = locals(original, signature)?;
     let scratch = Scratch::after(local_count);
     locals.extend(Scratch::LOCALS);
     let shared_gas = Counter::Global(counters.gas);
     let mut gas = shared_gas;
     if lean.is_some() {
-        gas = Counter::Local(local_count + Scratch::LOCALS.iter().map(|(count, _)| count).sum::<u32>());
+        gas = Counter::Local(local_count + Scratch::COUNT);
         locals.push((1, ValType::I64));
     }
     let mut function = Function::new(locals);
     shared_gas.copy_to(gas, &mut function);
     let mut marker = Marker::new(scratch, memory_pages);
 
-    let computations = instructions.iter().filter(|instruction| !names_a_local(&instruction.operator));
-    let frame = gas::frame_bytes(local_count.into(), computations.count() as u64) as i64;
+    let frame = frame_bytes(original, signature, &instructions)? as i64;
     spend(&mut function.instructions(), Counter::Global(counters.stack), |code| code.i64_const(frame));
     let release_frame = |function: &mut Function| {
         gas.copy_to(shared_gas, function);
@@ -146,7 +140,31 @@ pub(super) fn rewrite(
     Ok((function, frame as u64))
 }
 
-fn read<'a>(function: &crate::check::Function<'a>) -> wasmparser::Result<Vec<Instruction<'a>>> {
+/// The locals that a function declares, and their number with its parameters.
+pub(super) fn locals(
+    original: &crate::check::Function,
+    signature: &FuncType,
+) -> wasmparser::Result<(Vec<(u32, ValType)>, u32)> {
+    let mut locals = Vec::new();
+    for group in original.body.get_locals_reader()? {
+        let (count, kind) = group?;
+        locals.push((count, integer(&kind)));
+    }
+    let count = signature.params().len() as u32 + locals.iter().map(|(count, _)| count).sum::<u32>();
+    Ok((locals, count))
+}
+
+/// What its frame counts on the stack.
+pub(super) fn frame_bytes(
+    original: &crate::check::Function,
+    signature: &FuncType,
+    instructions: &[Instruction],
+) -> wasmparser::Result<u64> {
+    let computations = instructions.iter().filter(|instruction| !names_a_local(&instruction.operator));
+    Ok(gas::frame_bytes(locals(original, signature)?.1.into(), computations.count() as u64))
+}
+
+pub(super) fn read<'a>(function: &crate::check::Function<'a>) -> wasmparser::Result<Vec<Instruction<'a>>> {
     let (body, base) = (function.body.as_bytes(), function.body.range().start);
     let mut operators = function.body.get_operators_reader()?;
     let read_one = |&height: &u16| {
@@ -158,7 +176,7 @@ fn read<'a>(function: &crate::check::Function<'a>) -> wasmparser::Result<Vec<Ins
 }
 
 /// Whether the next instruction can be reached without this one, or this one without the next.
-fn ends_a_run(operator: &Operator) -> bool {
+pub(super) fn ends_a_run(operator: &Operator) -> bool {
     use Operator::*;
     matches!(
         operator,
@@ -183,14 +201,14 @@ fn names_a_local(operator: &Operator) -> bool {
 }
 
 /// Charges for the byte count on top of the stack, and leaves it there.
-fn pay_for_length(code: &mut InstructionSink, gas: Counter, length: u32) {
+pub(super) fn pay_for_length(code: &mut InstructionSink, gas: Counter, length: u32) {
     const SHIFT: i64 = gas::COPIED_BYTES_PER_UNIT.ilog2() as i64;
     code.local_tee(length);
     spend(code, gas, |code| code.local_get(length).i64_extend_i32_u().i64_const(SHIFT).i64_shr_u());
 }
 
 /// Subtracts from a counter, and traps if that takes it below zero.
-fn spend<'a>(
+pub(super) fn spend<'a>(
     code: &mut InstructionSink<'a>,
     counter: Counter,
     amount: impl for<'b> FnOnce(&'b mut InstructionSink<'a>) -> &'b mut InstructionSink<'a>,

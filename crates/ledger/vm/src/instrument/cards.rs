@@ -101,6 +101,8 @@ pub(super) struct Scratch {
 impl Scratch {
     pub const LOCALS: [(u32, ValType); 2] = [(3, ValType::I32), (1, ValType::I64)];
 
+    pub const COUNT: u32 = 4;
+
     pub fn after(locals: u32) -> Self {
         Self { address: locals, narrow_value: locals + 1, length: locals + 2, wide_value: locals + 3 }
     }

@@ -6,16 +6,18 @@
 
 mod body;
 pub(crate) mod cards;
+mod hints;
 mod lean;
 pub(crate) mod run;
+pub(crate) mod swift;
 
 use crate::check::{Constant, Outline};
 use crate::entry_point::EntryPoint;
 use crate::limits::STACK_BYTES;
 use lean::Lean;
 use wasm_encoder::{
-    CodeSection, ConstExpr, ExportKind, ExportSection, Function, FunctionSection, GlobalSection, GlobalType,
-    MemorySection, MemoryType, Module, RawSection, SectionId, TypeSection, ValType,
+    BranchHints, CodeSection, ConstExpr, ExportKind, ExportSection, Function, FunctionSection, GlobalSection,
+    GlobalType, MemorySection, MemoryType, Module, RawSection, SectionId, TypeSection, ValType,
 };
 
 /// The export of the module's own memory.
@@ -47,11 +49,17 @@ struct Counters {
     imports: u32,
 }
 
+impl Counters {
+    fn of(outline: &Outline) -> Self {
+        let own_globals = outline.globals.len() as u32;
+        Self { gas: own_globals, stack: own_globals + 1, imports: outline.imports }
+    }
+}
+
 /// Gives a module whose entry points have the type `(address, length, gas) -> (reply, gas left)`, and the bytes that
 /// each of its own functions counts on the stack.
 pub(crate) fn instrument(outline: &Outline) -> wasmparser::Result<(Vec<u8>, Vec<u64>)> {
-    let own_globals = outline.globals.len() as u32;
-    let counters = Counters { gas: own_globals, stack: own_globals + 1, imports: outline.imports };
+    let counters = Counters::of(outline);
     let mut functions = FunctionSection::new();
     let (mut code, mut frames) = (CodeSection::new(), Vec::new());
     for (index, function) in (outline.imports..).zip(&outline.functions) {
@@ -75,9 +83,6 @@ pub(crate) fn instrument(outline: &Outline) -> wasmparser::Result<(Vec<u8>, Vec<
     }
 
     let mut exports = ExportSection::new();
-    exports.export(MEMORY, ExportKind::Memory, 0).export(CARDS, ExportKind::Memory, cards::MEMORY_INDEX);
-    exports.export(TRAY, ExportKind::Memory, run::MEMORY_INDEX);
-    exports.export(GAS, ExportKind::Global, counters.gas).export(STACK, ExportKind::Global, counters.stack);
     for entry in EntryPoint::ALL {
         let Some(target) = outline.entry_points[entry as usize] else { continue };
         let index = outline.imports + functions.len();
@@ -92,6 +97,37 @@ pub(crate) fn instrument(outline: &Outline) -> wasmparser::Result<(Vec<u8>, Vec<
         }
     }
 
+    Ok((assemble(outline, counters, &functions, exports, (&code, None)), frames))
+}
+
+/// Gives a module with only the entry points that [`swift`] keeps, and of the same type.
+pub(crate) fn instrument_swift(outline: &Outline) -> wasmparser::Result<Vec<u8>> {
+    let (counters, mut exports) = (Counters::of(outline), ExportSection::new());
+    let (mut functions, mut code) = (FunctionSection::new(), CodeSection::new());
+    let types = outline.function_types[outline.imports as usize..].iter().copied();
+    for (signature, function) in types.zip(swift::functions(outline, counters)?) {
+        functions.function(signature);
+        code.function(&function);
+    }
+    for entry in swift::ENTRY_POINTS {
+        let Some(target) = outline.entry_points[entry as usize] else { continue };
+        exports.export(entry.name(), ExportKind::Func, outline.imports + functions.len());
+        functions.function(outline.types.len() as u32);
+        code.function(&wrapper(outline, target, counters));
+    }
+    Ok(assemble(outline, counters, &functions, exports, (&code, Some(hints::of(&code, outline.imports)?))))
+}
+
+fn assemble(
+    outline: &Outline,
+    counters: Counters,
+    functions: &FunctionSection,
+    mut exports: ExportSection,
+    (code, hints): (&CodeSection, Option<BranchHints>),
+) -> Vec<u8> {
+    exports.export(MEMORY, ExportKind::Memory, 0).export(CARDS, ExportKind::Memory, cards::MEMORY_INDEX);
+    exports.export(TRAY, ExportKind::Memory, run::MEMORY_INDEX);
+    exports.export(GAS, ExportKind::Global, counters.gas).export(STACK, ExportKind::Global, counters.stack);
     let mut module = Module::new();
     let copy = |module: &mut Module, id: SectionId| {
         if let Some(data) = outline.sections[id as usize] {
@@ -100,13 +136,14 @@ pub(crate) fn instrument(outline: &Outline) -> wasmparser::Result<(Vec<u8>, Vec<
     };
     module.section(&types(outline));
     copy(&mut module, SectionId::Import);
-    module.section(&functions);
+    module.section(functions);
     copy(&mut module, SectionId::Table);
     module.section(&memories(outline)).section(&globals(outline)).section(&exports);
     copy(&mut module, SectionId::Element);
-    module.section(&code);
+    hints.iter().for_each(|hints| _ = module.section(hints));
+    module.section(code);
     copy(&mut module, SectionId::Data);
-    Ok((module.finish(), frames))
+    module.finish()
 }
 
 /// Resets every global, which a trap may have left anywhere, and calls `target`.

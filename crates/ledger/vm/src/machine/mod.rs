@@ -50,6 +50,8 @@ pub(crate) struct Machine {
     runs: [Option<TypedFunc<(u32, i64), ()>>; instrument::RUNS.len()],
     /// Whether the tray has its copy of the image.
     has_tray: bool,
+    /// Whether its module is a [swift](instrument::swift) one.
+    pub is_swift: bool,
     /// The memory of a fresh instance.
     image: Arc<[u8]>,
 }
@@ -65,7 +67,7 @@ struct Parts<'a> {
 
 impl Machine {
     /// Instantiates a module. Without an `image`, it takes one from its own memory.
-    pub fn new(module: &InstancePre<Host>, image: Option<Arc<[u8]>>) -> Result<Self, Fault> {
+    pub fn new(module: &InstancePre<Host>, image: Option<Arc<[u8]>>, is_swift: bool) -> Result<Self, Fault> {
         let mut store = Store::new(module.module().engine(), Host::default());
         let instance = module.instantiate(&mut store).map_err(Fault::of)?;
         let [memory, cards, tray] = [instrument::MEMORY, instrument::CARDS, instrument::TRAY]
@@ -78,7 +80,7 @@ impl Machine {
         let image = image.unwrap_or_else(|| memory.data(&store).into());
         let memories = Memories([memory, cards, tray].map(|memory| memory.data_mut(&mut store).into()));
         store.data_mut().exports = Some((memories, gas));
-        Ok(Self { store, gas, stack, entry_points, runs, has_tray: false, image })
+        Ok(Self { store, gas, stack, entry_points, runs, has_tray: false, is_swift, image })
     }
 
     pub fn image(&self) -> Arc<[u8]> {

@@ -112,6 +112,60 @@ fn a_run_gives_what_fresh_instances_do_and_leaves_nothing_behind() {
     assert!(in_runs > 500, "{in_runs}");
 }
 
+/// A query's gas and result.
+fn asked(machine: &mut Machine, input: &[u8]) -> Metered<Vec<u8>> {
+    let Metered { gas, result } =
+        machine.call(EntryPoint::Query, [&[], input], Some(&mut Session::new(&mut OneBody, None))).unwrap();
+    Metered { gas, result: result.map(<[u8]>::to_vec) }
+}
+
+/// Holds a swift module and a viewer against fresh exact instances. Gives the calls that the swift one and the exact one answered.
+fn compare_swift(code: &[u8], inputs: impl Iterator<Item = Vec<u8>>) -> [usize; 2] {
+    let (runtime, mut answered) = (Runtime::compile(code).unwrap(), [0; 2]);
+    runtime.hasten().unwrap();
+    let (mut swift, mut viewer) = (runtime.swift_machine().unwrap().unwrap(), runtime.viewer().unwrap());
+    for input in inputs.map(|input| String::from_utf8_lossy(&input).into_owned()) {
+        let exact = asked(&mut runtime.fresh_machine().unwrap(), input.as_bytes());
+        let own = asked(&mut swift, input.as_bytes());
+        assert!(own.result.is_err() || own.result == exact.result && own.gas >= exact.gas, "{input:?}");
+        assert_eq!(viewer.query(&input, &mut OneBody, |it| it.map(<[u8]>::to_vec)), Ok(exact.result.clone()));
+        answered =
+            [answered[0] + usize::from(own.result.is_ok()), answered[1] + usize::from(exact.result.is_ok())];
+    }
+    answered
+}
+
+#[test]
+fn a_swift_module_answers_as_the_exact_one_or_not_at_all() {
+    let answered = (0..60).map(random_module).map(|(code, inputs)| compare_swift(&code, inputs.take(12)));
+    let [swift, exact] = answered.fold([0; 2], |sums, more| [sums[0] + more[0], sums[1] + more[1]]);
+    assert!(swift > 100 && swift * 10 > exact * 9, "{swift} of {exact}");
+}
+
+#[test]
+fn a_swift_module_never_answers_past_the_limit_of_the_stack_or_of_gas() {
+    // The input's length sets how deep two functions call each other, or how often a loop copies.
+    let deep = "(call $one (i32.mul (local.get 1) (i32.const 10)))";
+    let long = "(local.set 1 (i32.mul (local.get 1) (i32.const 20)))
+        (loop $again (call $copy) (br_if $again (local.tee 1 (i32.sub (local.get 1) (i32.const 1)))))";
+    for work in [deep, long] {
+        let exports =
+            EntryPoint::ALL.map(|entry| format!(r#"(export "{}" (func $main))"#, entry.name())).concat();
+        let mut code = wat::parse_str(format!(
+            r#"(module (memory (export "memory") 4 4) {exports}
+            (func $one (param i32) (if (local.get 0) (then (call $other (i32.sub (local.get 0) (i32.const 1))))))
+            (func $other (param i32) (call $one (local.get 0)))
+            (func $copy (memory.copy (i32.const 0) (i32.const 1) (i32.const 100000)))
+            (func $main (param i32 i32) (result i64) {work} (i64.const 0)))"#
+        ))
+        .unwrap();
+        add_manifest(&mut code);
+        let [swift, exact] =
+            compare_swift(&code, [1, 50, 95, 100, 105, 150, 200].into_iter().map(|it| vec![b' '; it]));
+        assert!(swift >= 2 && exact < 7, "{swift} and {exact} answers");
+    }
+}
+
 #[test]
 fn each_call_of_a_run_finds_all_of_memory_as_it_was() {
     // Gives a hash of the memory's first and last kilobyte, and then writes where its input says.

@@ -6,7 +6,7 @@ use crate::{
     ledger::{
         large::{Large, is_large},
         parallel::in_order,
-        parts::Rider,
+        parts::{Part, Rider},
         reader::{Logic, Opened},
         scan::{Key, Unit, account, account_at},
     },
@@ -40,7 +40,7 @@ impl Comparison<'_> {
         if !of.description.is_some_and(Description::needs_entries) {
             return host(None);
         }
-        let small = |found: &mut Self, accounts: &[Unit]| found.invariants_in(of, accounts);
+        let small = |found: &mut Self, part: Part| found.invariants_in(of, &part.accounts()?);
         let inputs =
             (of.logic.current.hash(), serde_json::to_string(&of.description).unwrap_or_default(), of.when);
         self.every_account(

@@ -55,8 +55,11 @@ impl Comparison<'_> {
             } else {
                 self.merge(pair.same_items([(Range::Headers, &stored.header)], is_mixed)?);
                 let work = |parts| {
+                    if !is_mixed {
+                        return pair.same_entries(&stored.name, &stored.read(parts)?);
+                    }
                     let entries = Vec::from_iter(stored.read(parts)?.into_items());
-                    pair.same_items(entries.iter().map(|entry| (Range::Entries, entry)), is_mixed)
+                    pair.same_items(entries.iter().map(|entry| (Range::Entries, entry)), true)
                 };
                 in_order(stored.shares(), work, |found| {
                     self.merge(found);

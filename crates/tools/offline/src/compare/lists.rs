@@ -21,6 +21,13 @@ impl<'a> Page<'a> {
     }
 }
 
+/// The hold after which the list goes on, if this answer is a page that says so.
+pub fn next_after(answer: &str) -> Option<Value> {
+    // Reading a page costs about as much as writing it.
+    let is_last = answer.ends_with(r#","next":null}"#);
+    (!is_last).then(|| serde_json::from_str::<Page>(answer).ok()?.next).flatten()
+}
+
 /// Asks for the page of an account's holds that follows hold `after`.
 pub fn request(account: &str, after: Option<&Value>) -> String {
     let account = serde_json::to_string(account).expect("it is text");

@@ -6,6 +6,7 @@
 //! Each difference has a kind, such as `entry.memo`. An author accepts the kinds that the upgrade means to
 //! bring, since nobody can look for the one mistake among millions of intended differences.
 
+mod alike;
 mod calls;
 mod differences;
 mod invariants;

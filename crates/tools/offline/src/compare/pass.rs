@@ -8,7 +8,6 @@ use crate::{
         leash::Leash,
         parallel::beside,
         parts::{Part, Rider, pass},
-        scan::Unit,
     },
     meter::Meter,
     resume::Bookmark,
@@ -45,7 +44,7 @@ impl Comparison<'_> {
         tree: &Tree,
         (stage, terms): (&str, impl borsh::BorshSerialize),
         leash: Option<&Leash>,
-        small: impl Fn(&mut Self, &[Unit]) -> Result<(), Error> + Sync,
+        small: impl Fn(&mut Self, Part) -> Result<(), Error> + Sync,
         large: impl Fn(&mut Self, &Large) -> Result<(), Error>,
         host: impl FnOnce(&Rider) -> Result<T, Error> + Send,
     ) -> Result<T, Error> {
@@ -60,7 +59,7 @@ impl Comparison<'_> {
         let check = |part: Part| {
             let (number, mut found) = (part.number, blank.fresh());
             if number >= passed[0] {
-                small(&mut found, &part.accounts()?)?;
+                small(&mut found, part)?;
                 of_small.lock().add(number, found);
             }
             Ok(())

@@ -75,19 +75,36 @@ impl Questions {
 
     /// The name and the text of each query for a row. An entry's row leaves those about its account to the header's.
     pub fn about(&self, row: &str, is_entry: bool) -> Vec<(&str, String)> {
+        let mut requests = Vec::new();
+        self.each_about(row, is_entry, &mut String::new(), |name, request| {
+            requests.push((name, request.to_owned()))
+        });
+        requests
+    }
+
+    /// Shows `visit` each of those, as it is written in `request`.
+    pub fn each_about<'q>(
+        &'q self,
+        row: &str,
+        is_entry: bool,
+        request: &mut String,
+        mut visit: impl FnMut(&'q str, &str),
+    ) {
         let fields = members(row).unwrap_or_default();
-        let request = |name: &str, arguments: &[String]| {
-            let mut request = String::with_capacity(128);
-            request.extend(["{\"", name, "\":{"]);
-            for argument in arguments {
-                let (_, value) = fields.iter().find(|(field, _)| field == argument)?;
-                request.extend(["\"", argument, "\":", value.get(), ","]);
-            }
-            request.pop();
-            Some(request + "}}")
-        };
         let wanted = self.of_rows.iter().filter(|(_, arguments)| !(is_entry && arguments == &["account"]));
-        wanted.filter_map(|(name, arguments)| Some((name.as_str(), request(name, arguments)?))).collect()
+        for (name, arguments) in wanted {
+            request.clear();
+            request.extend(["{\"", name, "\":{"]);
+            let has_all = arguments.iter().all(|argument| {
+                let field = fields.iter().find(|(field, _)| field == argument);
+                field.map(|(_, value)| request.extend(["\"", argument, "\":", value.get(), ","])).is_some()
+            });
+            if has_all {
+                request.pop();
+                request.push_str("}}");
+                visit(name, request);
+            }
+        }
     }
 }
 

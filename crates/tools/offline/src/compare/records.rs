@@ -1,7 +1,9 @@
 //! Compares every stored record in both directions: what the new code drops or changes, and what it adds.
 
 use super::{
-    Answer, Comparison, Terms, answer,
+    Answer, Comparison, Terms,
+    alike::{Alike, Shown},
+    answer,
     calls::account_in,
     differences::{Differences, shortened},
     finding,
@@ -12,7 +14,8 @@ use crate::{
     ledger::{
         leash::Leash,
         lookup::block_of,
-        parts::Rider,
+        parallel::beside,
+        parts::{Part, Rider},
         reader::{Logic, Opened, Reader, Record},
         scan::{Stored, Unit},
     },
@@ -21,9 +24,9 @@ use std::{
     collections::{BTreeMap, HashSet},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
-use stepwise_engine::{State, item::SETTINGS};
+use stepwise_engine::{AccountRun, State, item::SETTINGS};
 use stepwise_inspect::Items;
-use stepwise_state::Range;
+use stepwise_state::{Batch, Range};
 use stepwise_vm::Block;
 
 /// One unit under one of the two logics.
@@ -78,6 +81,28 @@ impl<'a> Pair<'a> {
         Ok(found)
     }
 
+    /// The same for some entries of a large account, and for their rows and answers alone.
+    pub fn same_entries(&self, account: &str, stored: &Batch) -> Result<Comparison<'a>, Error> {
+        let convert = |logic: &Logic| match &logic.migration {
+            Some((_, conversion)) => {
+                Ok(Some(conversion.converter()?.convert_batch(Range::Entries, stored)?.1))
+            }
+            None => Ok::<_, Error>(None),
+        };
+        let (converted, mut readers) =
+            ([convert(&self.logics[0])?, convert(&self.logics[1])?], self.readers()?);
+        let layouts = self.logics.each_ref().map(|logic| logic.current.manifest().layout);
+        let shown =
+            Shown::entries(account, converted.each_ref().map(|it| it.as_ref().unwrap_or(stored)), layouts)?;
+        let answers = Alike::new(self, &shown).answers(readers.each_mut().map(Reader::viewer))?;
+        let doubtful = stored.iter().zip(&answers).filter(|(_, answers)| answers.is_none());
+        let doubtful =
+            Vec::from_iter(doubtful.map(|((key, value), _)| (key.to_vec(), value.to_vec().into())));
+        let mut found = self.same_items(doubtful.iter().map(|entry| (Range::Entries, entry)), false)?;
+        found.checked += answers.iter().flatten().sum::<u64>();
+        Ok(found)
+    }
+
     pub fn readers(&self) -> Result<[Reader<'a>; 2], Error> {
         let tree = self.states[0].tree();
         Ok([self.logics[0].reader(tree)?, self.logics[1].reader(tree)?])
@@ -114,14 +139,9 @@ impl Comparison<'_> {
                 answer(new, request)?,
             );
         }
-        let small = |found: &mut Self, accounts: &[Unit]| {
-            let (mut readers, mut asked) = (pair.readers()?, HashSet::new());
-            let ahead = [readers[0].convert_ahead(accounts)?, readers[1].convert_ahead(accounts)?];
-            accounts.iter().enumerate().try_for_each(|(index, unit)| {
-                let units = ahead.each_ref().map(|side| side[index].as_ref().unwrap_or(unit));
-                found.same_account(&pair, unit, pair.open(&mut readers, units)?, &mut asked)
-            })
-        };
+        let hasten = |side: usize| pair.logics[side].hasten_for(old.tree());
+        beside(|| hasten(0), || hasten(1))?;
+        let small = |found: &mut Self, part: Part| found.same_accounts(&pair, &part.run()?);
         let described = serde_json::to_string(&terms.new).unwrap_or_default();
         let inputs = (
             [old.system(), new.system()],
@@ -138,6 +158,35 @@ impl Comparison<'_> {
             |found, account| found.same_large(&pair, account),
             host,
         )
+    }
+
+    fn same_accounts(&mut self, pair: &Pair, stored: &AccountRun) -> Result<(), Error> {
+        let (mut readers, mut asked) = (pair.readers()?, HashSet::new());
+        let converted = [readers[0].convert_ahead(stored)?, readers[1].convert_ahead(stored)?];
+        let runs = converted.each_ref().map(|run| run.as_ref().unwrap_or(stored));
+        let layouts = pair.logics.each_ref().map(|logic| logic.current.manifest().layout);
+        let shown = Shown::accounts(runs, layouts)?;
+        let answers = Alike::new(pair, &shown).answers(readers.each_mut().map(Reader::viewer))?;
+        for (index, answers) in answers.into_iter().enumerate() {
+            if let Some(answers) = answers {
+                let (account, items) = (shown.name(index), [0, 1].map(|side| shown.items(index, side)));
+                self.checked += answers;
+                if self.compare_fields(pair.terms, account, items.map(Items::from), [false; 2]) {
+                    self.records += items[0].len() as u64;
+                }
+                self.check_invariants(pair.terms.new.as_ref(), account, items[1].into(), "");
+                continue;
+            }
+            // An account that keeps an old item is opened as it is stored.
+            let unit = Unit::of(stored, index);
+            let ahead = [0, 1].map(|side| {
+                let run = converted[side].as_ref().filter(|run| run.has_layout(index, layouts[side]));
+                run.map(|run| Unit::of(run, index))
+            });
+            let sides = pair.open(&mut readers, ahead.each_ref().map(|it| it.as_ref().unwrap_or(&unit)))?;
+            self.same_account(pair, &unit, sides, &mut asked)?;
+        }
+        Ok(())
     }
 
     fn same_account(
@@ -320,7 +369,7 @@ impl Comparison<'_> {
 }
 
 /// Most requests have it first, where it takes no search.
-fn names_account(request: &str) -> bool {
+pub(super) fn names_account(request: &str) -> bool {
     const NAME: &str = r#""account":""#;
     request.split_once(':').is_some_and(|(_, rest)| rest.get(1..).is_some_and(|it| it.starts_with(NAME)))
         || request.contains(NAME)

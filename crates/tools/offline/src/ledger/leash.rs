@@ -27,13 +27,16 @@ pub enum Gait {
     InTurns,
 }
 
+/// What one end sends and receives, until either has gone. The sweep sends a stretch's end, and the pass that it is idle.
+type Turns<Sent, Received> = Option<(Sender<Sent>, Receiver<Received>)>;
+
 /// The sweep's end. If it is dropped before its [release](Self::release), the pass fails.
 pub struct Lead {
     gait: Gait,
     leg: Leg,
     /// Where the stretches end that the pass has not been given, the next one last.
     ends: Vec<Vec<u8>>,
-    turns: Option<(Sender<Vec<u8>>, Receiver<()>)>,
+    turns: Turns<Vec<u8>, ()>,
     is_pass_idle: bool,
     is_released: Arc<OnceLock<bool>>,
 }
@@ -41,7 +44,7 @@ pub struct Lead {
 /// The pass's end.
 pub struct Leash {
     gait: Gait,
-    turns: Mutex<Option<(Sender<()>, Receiver<Vec<u8>>)>>,
+    turns: Mutex<Turns<(), Vec<u8>>>,
     is_released: Arc<OnceLock<bool>>,
 }
 

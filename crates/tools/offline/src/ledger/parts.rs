@@ -3,10 +3,11 @@
 use super::{
     leash::Leash,
     parallel::in_order,
-    scan::{Key, LEDGER, Unit, cuts, ledger_items, take_account},
+    scan::{Key, LEDGER, Unit, cuts, ledger_items, run_of, take_account},
 };
 use crate::{Error, meter::Meter};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use stepwise_engine::AccountRun;
 use stepwise_state::{Batch, Range, Tree};
 
 /// The items between two keys. Only a large account can have items in several parts.
@@ -21,6 +22,14 @@ pub struct Part<'a> {
 }
 
 impl Part<'_> {
+    /// [`Self::accounts`] in one buffer.
+    pub fn run(self) -> Result<AccountRun, Error> {
+        let [headers, entries] = &self.batches;
+        let run = self.large.is_none().then(|| AccountRun::of(headers, entries)).transpose()?;
+        let whole = run.filter(|run| run.items() == (headers.len() + entries.len()) as u64);
+        whole.map_or_else(|| Ok(run_of(&self.accounts()?)), Ok)
+    }
+
     /// All its accounts but a large one.
     pub fn accounts(self) -> Result<Vec<Unit>, Error> {
         let is_large = |key: &[u8]| self.large.is_some_and(|large| key.starts_with(large));

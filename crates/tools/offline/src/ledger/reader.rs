@@ -4,7 +4,7 @@ use crate::{
     Error,
     ledger::{
         large::Cursor,
-        scan::{Stored, Unit},
+        scan::{Stored, Unit, run_of},
     },
 };
 use bytes::Bytes;
@@ -15,10 +15,13 @@ use stepwise_engine::{
 };
 use stepwise_state::{Batch, Range, Tree};
 use stepwise_types::Layout;
-use stepwise_vm::{Abort, Block, Instance, Ledger, Manifest, PlaceRef, Runtime, Stop};
+use stepwise_vm::{Abort, Block, Failure, Ledger, Manifest, PlaceRef, Runtime, Stop, Viewer};
 
 /// The headers that [`Names`] passes before it looks one up from the root instead.
 const NEAR_HEADERS: usize = 128;
+
+/// From so many items on, a second compilation of a module pays.
+const HASTENED_ITEMS: u64 = 100_000;
 
 /// The code that gives a state's items their meaning.
 pub struct Logic {
@@ -105,13 +108,21 @@ impl Logic {
         self.migration.as_ref().is_some_and(|(_, conversion)| conversion.folds())
     }
 
+    /// Prepares for reading every item of `tree`.
+    pub fn hasten_for(&self, tree: &Tree) -> Result<(), Error> {
+        if super::scan::ledger_items(tree) >= HASTENED_ITEMS {
+            self.current.hasten()?;
+        }
+        Ok(())
+    }
+
     /// The instances that one thread needs to read `tree`.
     pub fn reader<'a>(&self, tree: &'a Tree) -> Result<Reader<'a>, Error> {
         let old = match &self.migration {
-            Some((old, conversion)) => Some((old.instance()?, conversion.converter()?, conversion.clone())),
+            Some((old, conversion)) => Some((old.viewer()?, conversion.converter()?, conversion.clone())),
             None => None,
         };
-        let (layout, current) = (self.current.manifest().layout, self.current.instance()?);
+        let (layout, current) = (self.current.manifest().layout, self.current.viewer()?);
         Ok(Reader { names: Names::new(tree), layout, current, old, converted: None })
     }
 }
@@ -143,18 +154,8 @@ pub fn convert_accounts<'u>(
     to: Layout,
     accounts: impl IntoIterator<Item = &'u Unit>,
 ) -> Result<Vec<Option<Unit>>, Error> {
-    let mut old = AccountRun::default();
-    for Unit { first: (key, value), entries, .. } in accounts {
-        old.push_header(key, value);
-        entries.iter().flatten().for_each(|(key, value)| old.push_entry(key, value));
-    }
-    let (_, new) = converter.convert_accounts(&old)?;
-    let unit = |account| {
-        let mut stored =
-            new.stored(account).map(|(_, key, value)| (key.to_vec(), Bytes::copy_from_slice(value)));
-        Some(Unit { range: Range::Headers, first: stored.next()?, entries: Some(stored.collect()) })
-    };
-    Ok((0..new.len()).map(|account| new.has_layout(account, to).then(|| unit(account)).flatten()).collect())
+    let (_, new) = converter.convert_accounts(&run_of(accounts))?;
+    Ok((0..new.len()).map(|account| new.has_layout(account, to).then(|| Unit::of(&new, account))).collect())
 }
 
 /// Converts a unit's old items, together in a fold, and else one by one.
@@ -216,8 +217,8 @@ pub fn convert_items<'a>(
 pub struct Reader<'a> {
     names: Names<'a>,
     layout: Layout,
-    current: Instance,
-    old: Option<(Instance, Converter, Conversion)>,
+    current: Viewer,
+    old: Option<(Viewer, Converter, Conversion)>,
     converted: Option<Unit>,
 }
 
@@ -225,7 +226,7 @@ pub struct Reader<'a> {
 pub struct Opened<'a> {
     pub account: &'a str,
     pub unit: &'a Unit,
-    instance: &'a mut Instance,
+    instance: &'a mut Viewer,
     /// Whether it is old and was not converted.
     pub is_parked: bool,
     /// All of the account, if the unit has only some of its entries.
@@ -235,12 +236,15 @@ pub struct Opened<'a> {
 }
 
 impl Reader<'_> {
-    /// Converts many accounts faster than [`Self::open`] would, which must take those that it gives nothing for.
-    pub fn convert_ahead(&mut self, accounts: &[Unit]) -> Result<Vec<Option<Unit>>, Error> {
-        match &mut self.old {
-            Some((_, converter, _)) => convert_accounts(converter, self.layout, accounts),
-            None => Ok(accounts.iter().map(|_| None).collect()),
-        }
+    /// Converts many accounts faster than [`Self::open`] would. It gives nothing outside a migration.
+    pub fn convert_ahead(&mut self, accounts: &AccountRun) -> Result<Option<AccountRun>, Error> {
+        let converted = self.old.as_mut().map(|(_, converter, _)| converter.convert_accounts(accounts));
+        Ok(converted.transpose()?.map(|(_, run)| run))
+    }
+
+    /// What reads the items that are converted.
+    pub fn viewer(&mut self) -> &mut Viewer {
+        &mut self.current
     }
 
     /// Converts a unit if it is old and can be. In a fold, a single item cannot.
@@ -346,7 +350,7 @@ impl<'a> Opened<'a> {
         let (unit, account) = (self.unit, self.account);
         let export = |item: Result<Item<'a>, _>| {
             let Item { entry, body, .. } = item?;
-            let exported = self.instance.export(account, entry, body)?.result.map_err(|it| it.to_string());
+            let exported = self.instance.export(account, entry, body, text)?;
             Ok(Record { entry, body, exported })
         };
         unit.items()
@@ -360,17 +364,23 @@ impl<'a> Opened<'a> {
     /// query needs more.
     pub fn answer(&mut self, request: &str, block: Block) -> Result<Option<Result<String, String>>, Error> {
         let answer = match &mut self.whole {
-            Some(whole) => self.instance.query(request, whole),
-            None => {
-                self.instance.query(request, &mut OneUnit { account: self.account, unit: self.unit, block })
-            }
+            Some(whole) => self.instance.query(request, whole, text),
+            None => self.instance.query(
+                request,
+                &mut OneUnit { account: self.account, unit: self.unit, block },
+                text,
+            ),
         };
         match answer {
-            Ok(answer) => Ok(Some(answer.result.map_err(|failure| failure.to_string()))),
+            Ok(answer) => Ok(Some(answer)),
             Err(Stop::Aborted) => Ok(None),
             Err(Stop::Fault(fault)) => Err(fault.into()),
         }
     }
+}
+
+fn text(output: Result<&[u8], Failure>) -> Result<String, String> {
+    output.and_then(stepwise_vm::line).map(str::to_owned).map_err(|failure| failure.to_string())
 }
 
 struct OneUnit<'a> {

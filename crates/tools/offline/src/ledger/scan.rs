@@ -6,7 +6,7 @@ use crate::{
 };
 use bytes::Bytes;
 use stepwise_engine::{
-    Fault,
+    AccountRun, Fault,
     item::{ENTRY_PREFIX_BYTES, Item, SETTINGS, account_key},
 };
 use stepwise_state::{Batch, Range, Tree};
@@ -63,6 +63,14 @@ impl Unit {
         Self { range, first, entries: None }
     }
 
+    /// A copy of one of some accounts.
+    pub fn of(run: &AccountRun, account: usize) -> Self {
+        let mut stored =
+            run.stored(account).map(|(_, key, value)| (key.to_vec(), Bytes::copy_from_slice(value)));
+        let first = stored.next().expect("an account has a header");
+        Self { range: Range::Headers, first, entries: Some(stored.collect()) }
+    }
+
     /// Its keys and values, the entries last.
     pub fn stored(&self) -> impl Iterator<Item = (Range, &Stored)> {
         let entries = self.entries.iter().flatten().map(|entry| (Range::Entries, entry));
@@ -90,6 +98,16 @@ impl Unit {
             None => part((!self.has_header()).then(|| &self.first.0[ENTRY_PREFIX_BYTES..])),
         }
     }
+}
+
+/// Whole accounts in one buffer.
+pub fn run_of<'u>(accounts: impl IntoIterator<Item = &'u Unit>) -> AccountRun {
+    let mut run = AccountRun::default();
+    for Unit { first: (key, value), entries, .. } in accounts {
+        run.push_header(key, value);
+        entries.iter().flatten().for_each(|(key, value)| run.push_entry(key, value));
+    }
+    run
 }
 
 /// Names all the items of an account.
