@@ -128,6 +128,7 @@ class FeedCall:
 
     `call` is `text` as JSON, or None if it does not parse: a call that failed may be any text.
     `origin` and `postings` are None before protocol 4. An `excerpt` is the part of another's call that a member may see.
+    It lacks the id of the call's `envelope`, the call's place in that, and its `payment_id`.
     """
 
     height: int
@@ -143,6 +144,9 @@ class FeedCall:
     postings: list[Posting] | None = None
     references: tuple[str, ...] = ()
     excerpt: bool = False
+    envelope: str | None = None
+    envelope_index: int | None = None
+    payment_id: str | None = None
 
     @classmethod
     def parse(cls, body: Json) -> Self:
@@ -166,6 +170,7 @@ class FeedCall:
             postings,
             tuple(body.get("references", ())),
             body.get("excerpt", False),
+            *(body.get("envelope", {}).get(name) for name in ("id", "index", "payment_id")),
         )
 
 

@@ -228,14 +228,17 @@ impl Changes {
         [OUTCOME, PAYMENT].into_iter().try_for_each(|prefix| self.forget_before(tree, prefix, height, most))
     }
 
-    /// Keeps the record of a payment id, or forgets it.
-    pub fn payment(&mut self, key: &Hash, record: Option<&PaymentRecord>) {
-        self.0.insert([PAYMENT_ID, &key.0].concat(), record.map(encode));
+    /// Keeps the record of a payment id, and queues it for deletion.
+    pub fn payment(&mut self, key: &Hash, record: &PaymentRecord) {
+        let (height, stamp_ms) = record.kept_from;
+        self.0.insert([PAYMENT_ID, &key.0].concat(), Some(encode(record)));
+        self.0.insert([PAYMENT_QUEUE, &height.to_be_bytes(), &key.0].concat(), Some(encode(&stamp_ms)));
     }
 
-    /// Queues that record for deletion, by the height and the stamp of its latest call, or takes it off the queue.
-    pub fn queue_payment(&mut self, height: Height, key: &Hash, stamp_ms: Option<u64>) {
-        self.0.insert([PAYMENT_QUEUE, &height.to_be_bytes(), &key.0].concat(), stamp_ms.as_ref().map(encode));
+    /// Deletes such a record that was queued at this height.
+    pub fn forget_payment(&mut self, key: &Hash, queued: Height) {
+        self.0.insert([PAYMENT_ID, &key.0].concat(), None);
+        self.0.insert([PAYMENT_QUEUE, &queued.to_be_bytes(), &key.0].concat(), None);
     }
 
     /// Puts a record on the list of writes that began at block `from`.
@@ -290,7 +293,12 @@ pub(crate) fn payment(tree: &Tree, key: &Hash) -> Result<Option<PaymentRecord>, 
     record(tree, &[PAYMENT_ID, &key.0].concat())
 }
 
-/// What [`Changes::queue_payment`] has queued, from the earliest height on.
+pub(crate) fn payments(tree: &Tree) -> impl Iterator<Item = Result<(Hash, PaymentRecord), Fault>> {
+    under(tree, PAYMENT_ID, &[])
+        .map(|record| record.and_then(|(key, bytes)| Ok((decode(&key)?, decode(&bytes)?))))
+}
+
+/// The height, the key and the stamp of each such record, from the earliest height on.
 pub(crate) fn queued_payments(tree: &Tree) -> impl Iterator<Item = Result<(Height, Hash, u64), Fault>> {
     under(tree, PAYMENT_QUEUE, &[]).map(|record| {
         let (key, stamp_ms) = record?;

@@ -90,6 +90,13 @@ impl State {
         let mut changes = Changes::clearing(&tree)?;
         changes.system(&tree, &system)?;
         changes.genesis(genesis);
+        if genesis.payment_ids.is_some()
+            && crate::calls::payment_ids::carry(&mut changes, &tree)? != genesis.payment_ids
+        {
+            return Err(Fault::Inconsistent(
+                "the genesis document names other records of payment ids".into(),
+            ));
+        }
         changes.code(code);
         genesis.members.iter().for_each(|key| changes.member(key, true));
         genesis.member_keys.iter().for_each(|keys| system.keyring.set(&mut changes, keys));

@@ -33,14 +33,29 @@ pub struct Genesis {
     /// The calls that the operators of the chain before this one held. They wait here too, until a motion lifts that.
     #[serde(default, skip_serializing_if = "Held::is_empty")]
     pub held_calls: Held,
+    /// A hash of the records of payment ids that it takes over from the chain before this one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payment_ids: Option<Hash>,
 }
 
 /// Empty fields at the end take no bytes, so older chains keep their ids.
 impl BorshSerialize for Genesis {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { ledger_root, code_hash, members, operators, validators, params, member_keys, held_calls } =
-            self;
+        let Self {
+            ledger_root,
+            code_hash,
+            members,
+            operators,
+            validators,
+            params,
+            member_keys,
+            held_calls,
+            payment_ids,
+        } = self;
         borsh::to_writer(&mut *writer, &(ledger_root, code_hash, members, operators, validators, params))?;
+        if let Some(payment_ids) = payment_ids {
+            return borsh::to_writer(writer, &(member_keys, held_calls, payment_ids));
+        }
         match (member_keys.is_empty(), held_calls.is_empty()) {
             (true, true) => Ok(()),
             (false, true) => borsh::to_writer(writer, member_keys),
@@ -54,17 +69,31 @@ impl BorshDeserialize for Genesis {
         let (ledger_root, code_hash, members, operators, validators, params) =
             BorshDeserialize::deserialize_reader(reader)?;
         let (mut rest, mut member_keys, mut held_calls) = (Vec::new(), Vec::new(), Held::default());
+        let mut payment_ids = None;
         if reader.read_to_end(&mut rest)? > 0 {
             let mut rest = &rest[..];
             member_keys = BorshDeserialize::deserialize(&mut rest)?;
             if !rest.is_empty() {
-                held_calls = borsh::from_slice(rest)?;
+                let mut last = rest;
+                held_calls = BorshDeserialize::deserialize(&mut last)?;
+                payment_ids = (!last.is_empty()).then(|| borsh::from_slice(last)).transpose()?;
             }
-            if held_calls.is_empty() && (member_keys.is_empty() || !rest.is_empty()) {
+            if payment_ids.is_none() && held_calls.is_empty() && (member_keys.is_empty() || !rest.is_empty())
+            {
                 return Err(io::Error::other("an empty field at the end is never written out"));
             }
         }
-        Ok(Self { ledger_root, code_hash, members, operators, validators, params, member_keys, held_calls })
+        Ok(Self {
+            ledger_root,
+            code_hash,
+            members,
+            operators,
+            validators,
+            params,
+            member_keys,
+            held_calls,
+            payment_ids,
+        })
     }
 }
 
@@ -187,6 +216,9 @@ impl Genesis {
         }
         if !self.held_calls.is_empty() && !rules.holds_calls {
             return fail(&format!("calls are held, which {} does not know", params.protocol));
+        }
+        if self.payment_ids.is_some() && !rules.has_envelopes {
+            return fail(&format!("members have used payment ids, which {} does not know", params.protocol));
         }
         if let Some(unsound) = self.member_keys.iter().find(|it| !it.are_sound()) {
             return fail(&format!("the member {} has too many keys, or an unusable one", unsound.member));

@@ -37,6 +37,7 @@ fn genesis() -> Genesis {
         },
         member_keys: Vec::new(),
         held_calls: Default::default(),
+        payment_ids: None,
     }
 }
 
@@ -250,7 +251,9 @@ fn a_genesis_with_held_calls_has_its_own_id_and_one_encoding() {
         vec![stepwise_types::MemberKeys { member: key(1).public(), keys: [key(2).public()].into() }];
     let keyed = |genesis: &Genesis| Genesis { member_keys: member_keys.clone(), ..genesis.clone() };
     assert_eq!(encode(&held), [encode(&plain), vec![0, 0, 0, 0, 1, 1, 0, 0, 0, 1, 0, 0, 0, b'a']].concat());
-    for genesis in [keyed(&held), keyed(&plain), held.clone(), plain] {
+    let paid = |genesis: &Genesis| Genesis { payment_ids: Some(hash(7)), ..genesis.clone() };
+    assert_eq!(encode(&paid(&plain)), [encode(&plain), vec![0; 9], vec![7; 32]].concat());
+    for genesis in [paid(&held), paid(&plain), keyed(&held), keyed(&plain), held.clone(), plain] {
         assert_eq!(borsh::from_slice::<Genesis>(&encode(&genesis)).unwrap(), genesis);
         for zeros in [4, 5, 9] {
             assert!(borsh::from_slice::<Genesis>(&[encode(&genesis), vec![0; zeros]].concat()).is_err());

@@ -104,6 +104,8 @@ pub struct Charter {
     member_keys: Vec<stepwise_types::MemberKeys>,
     #[serde(default, skip_serializing_if = "stepwise_types::Held::is_empty")]
     held_calls: stepwise_types::Held,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    payment_ids: Option<Hash>,
     /// One for each operator.
     pub cards: Vec<Card>,
 }
@@ -113,7 +115,8 @@ impl Charter {
     /// document of a genesis folder.
     pub fn new(accounts: &Genesis, params: Params, mut cards: Vec<Card>) -> Self {
         cards.sort_by_key(|card| card.name.to_lowercase());
-        let Genesis { ledger_root, code_hash, members, member_keys, held_calls, .. } = accounts.clone();
+        let Genesis { ledger_root, code_hash, members, member_keys, held_calls, payment_ids, .. } =
+            accounts.clone();
         Self {
             format: CharterFormat::V1,
             ledger_root,
@@ -122,6 +125,7 @@ impl Charter {
             members,
             member_keys,
             held_calls,
+            payment_ids,
             cards,
         }
     }
@@ -146,6 +150,7 @@ impl Charter {
             params: self.params,
             member_keys: self.member_keys.clone(),
             held_calls: self.held_calls.clone(),
+            payment_ids: self.payment_ids,
         };
         genesis.check().map_err(fault)?;
         Committee::new(&genesis).map_err(fault)?;
@@ -226,6 +231,7 @@ mod tests {
             params,
             member_keys: Vec::new(),
             held_calls: Default::default(),
+            payment_ids: None,
         };
         let charter = Charter::new(&accounts, params, cards);
         let genesis = charter.check(&roster).map_err(|error| error.to_string());

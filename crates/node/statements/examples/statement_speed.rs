@@ -48,6 +48,7 @@ fn transfer(balances: &mut [u64]) -> RanCall {
         );
     }
     RanCall {
+        envelope: None,
         origin: CallOrigin::Member,
         id: Hash(rand::random()),
         signer: Some(PublicKey(Hash::of(&[from as u8 % 60]).0)),

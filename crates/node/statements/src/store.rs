@@ -227,6 +227,7 @@ mod tests {
             call: account.to_owned(),
             outcome: Outcome::Failed("no".to_owned()),
             postings: Some(postings),
+            envelope: None,
         };
         let (upgrades, cuts) = (vec![17], vec![(18, hash)]);
         let run = Run { id: run, seed: 14, base: 15, last: 16, upgrades, cuts, is_closed: true };

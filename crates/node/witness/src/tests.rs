@@ -43,6 +43,7 @@ impl Machine {
             params,
             member_keys: Vec::new(),
             held_calls: Default::default(),
+            payment_ids: None,
         };
         let Config { api, listen, .. } = Config::default();
         let site = |it| Site {

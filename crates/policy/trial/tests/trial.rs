@@ -141,6 +141,21 @@ fn a_bad_item_that_is_written_after_the_full_trial_is_found_with_its_call() {
 }
 
 #[test]
+fn a_difference_in_an_envelope_names_its_call() {
+    let mut chain = Chain::new(&[("a0".to_owned(), 5000, vec![]), ("a1".to_owned(), 0, vec![])]);
+    let mut trial = begin(&mut chain, "faulty/marrow-v2-mint");
+    let calls = chain.enclose(Some("x"), &[1, 4242, 2].map(|amount| transfer("a0", "a1", amount)));
+    chain.finalize(chain.propose(0, Vec::new(), calls).block);
+    let (block, receipts, parent) = chain.history.last().unwrap();
+    trial.shadow(parent, block.clone(), &Default::default());
+    while trial.is_shadowing() {
+        trial.shadow_some().unwrap();
+    }
+    assert!(trial.log().objection().unwrap().contains(&format!("transaction {} of block 3", receipts[1].id)));
+    assert_eq!(trial.coverage().findings, 1);
+}
+
+#[test]
 fn one_undeclared_difference_names_its_payment_and_spreads_to_no_other() {
     for (name, kind) in [("mint", "fails: "), ("mint-declared", "header.original.available-diverges")] {
         let mut chain = Chain::new(&[("a0".to_owned(), 5000, vec![]), ("a1".to_owned(), 0, vec![])]);

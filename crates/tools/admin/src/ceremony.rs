@@ -199,6 +199,7 @@ impl Check {
                     it.members.clone(),
                     it.member_keys.clone(),
                     it.held_calls.clone(),
+                    it.payment_ids,
                     it.params.epoch_blocks,
                 )
             };

@@ -163,6 +163,8 @@ pub struct Chain {
     pub waiting: Vec<String>,
     /// Whether blocks have no other calls.
     pub is_quiet: bool,
+    /// Whether each block's calls come in an envelope, whose payment id is the block's height.
+    pub encloses: bool,
 }
 
 impl Chain {
@@ -253,7 +255,17 @@ impl Chain {
             state.clone()
         };
         let traffic = Traffic::new(1, sample(&sampled, 1000, &|owner| *owner == key(1).public()).unwrap());
-        Self { ledger, state, data, validators, traffic, sent: 0, waiting: Vec::new(), is_quiet: false }
+        Self {
+            ledger,
+            state,
+            data,
+            validators,
+            traffic,
+            sent: 0,
+            waiting: Vec::new(),
+            is_quiet: false,
+            encloses: false,
+        }
     }
 
     /// The next block, with all the sweep steps allowed and 33 calls.
@@ -277,7 +289,13 @@ impl Chain {
                 call,
             )
         };
-        let (calls, messages) = ((0..count).map(call).collect(), governance.len());
+        let (mut calls, messages) = (Vec::from_iter((0..count).map(call)), governance.len());
+        if let Some(&Transaction { signer, expires, nonce, .. }) = calls.first().filter(|_| self.encloses) {
+            let (id, texts) = ((self.state.height() + 1).to_string(), calls.iter().map(|it| &it.call));
+            let envelope =
+                stepwise_types::Envelope::new(signer, None, expires, nonce, Some(id), texts).unwrap();
+            calls = envelope.sign(self.state.chain_id(), &key(1));
+        }
         let proposal = draft.propose(draft.steps(), 0, governance, calls, &|| true).unwrap();
         let is_given = |message: &&Message| {
             !matches!(message, Message::Demand(_) | Message::Urge(_) | Message::Sweep(_))

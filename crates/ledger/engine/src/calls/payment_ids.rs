@@ -15,6 +15,7 @@ use std::{
     collections::{BTreeMap, HashMap},
     sync::Arc,
 };
+use stepwise_state::Tree;
 use stepwise_types::{
     Envelope, Hash, Height, Nonce, Outcome, Part, PublicKey, Receipt, Transaction, call_id,
     limits::{PAYMENT_ID_BLOCKS, PAYMENT_ID_MS},
@@ -41,6 +42,8 @@ pub struct PaymentRecord {
     /// The nonce of the first envelope that ran any.
     pub nonce: Nonce,
     count: u16,
+    /// The height and the stamp from which its time is counted.
+    pub(crate) kept_from: (Height, u64),
     /// In order, and never empty.
     runs: Vec<Run>,
 }
@@ -158,43 +161,64 @@ pub(crate) fn record(
             calls.entry(*key).or_default().push((part, &receipt.outcome));
         }
     }
+    let (kept_from, chain_id) = ((height, time_ms), parent.chain_id());
     let updated = calls.par_iter().map(|(key, calls)| {
         let (envelope, old) = (&calls[0].0.envelope, parent.record_of(&calls[0].0.envelope)?);
-        let new = || PaymentRecord {
-            digest: *envelope.digest(),
-            nonce: envelope.nonce(),
-            count: envelope.count() as u16,
-            runs: Vec::new(),
-        };
-        let mut record = old.as_deref().cloned().unwrap_or_else(new);
+        let (digest, nonce, count) = (*envelope.digest(), envelope.nonce(), envelope.count() as u16);
+        let runs = old.as_ref().map_or(Vec::new(), |old| old.runs.clone());
+        let nonce = old.as_ref().map_or(nonce, |old| old.nonce);
+        let mut record = PaymentRecord { digest, nonce, count, kept_from, runs };
         for (Part { envelope, index }, outcome) in calls {
-            record.add((height, envelope.id(parent.chain_id())), *index, outcome);
+            record.add((height, envelope.id(chain_id)), *index, outcome);
         }
-        Ok((key, old.map(|old| old.last_height()), record))
+        Ok((key, old.map(|old| old.kept_from.0), record))
     });
     let updated: Vec<_> = updated.collect::<Result<_, Fault>>()?;
-
     let most = updated.len() + (parent.params().block_time_ms / MS_PER_FORGOTTEN) as usize;
-    for queued in records::queued_payments(&parent.tree).take(most) {
-        let (ran, key, stamp_ms) = queued?;
-        if height < ran + PAYMENT_ID_BLOCKS {
-            break;
-        } else if stamp_ms > time_ms {
-            // The chain's clock has gone back. That stamp would keep all later records for as long as it was wrong.
-            changes.queue_payment(ran, &key, Some(time_ms));
-        } else if time_ms - stamp_ms < PAYMENT_ID_MS {
-            break;
-        } else {
-            changes.queue_payment(ran, &key, None);
-            changes.payment(&key, None);
-        }
-    }
+    forget(changes, &parent.tree, kept_from, most)?;
     for (key, queued, record) in updated {
-        queued.inspect(|queued| changes.queue_payment(*queued, key, None));
-        changes.queue_payment(height, key, Some(time_ms));
-        changes.payment(key, Some(&record));
+        queued.inspect(|queued| changes.forget_payment(key, *queued));
+        changes.payment(key, &record);
     }
     Ok(calls.into_keys().collect())
+}
+
+/// Deletes at `most` so many of the records that need not be kept in the block of this height and stamp.
+fn forget(
+    changes: &mut Changes,
+    tree: &Tree,
+    now @ (height, time_ms): (Height, u64),
+    most: usize,
+) -> Result<(), Fault> {
+    for queued in records::queued_payments(tree).take(most) {
+        let (queued, key, stamp_ms) = queued?;
+        if height < queued + PAYMENT_ID_BLOCKS
+            || time_ms.checked_sub(stamp_ms).is_some_and(|age| age < PAYMENT_ID_MS)
+        {
+            break;
+        }
+        changes.forget_payment(&key, queued);
+        // The chain's clock has gone back. At the head of the queue this would keep all later records.
+        if stamp_ms > time_ms
+            && let Some(record) = records::payment(tree, &key)?
+        {
+            changes.payment(&key, &PaymentRecord { kept_from: now, ..record });
+        }
+    }
+    Ok(())
+}
+
+/// Writes the records of `tree` as a chain that takes over from it has them, and gives their hash if there are any.
+pub(crate) fn carry(changes: &mut Changes, tree: &Tree) -> Result<Option<Hash>, Fault> {
+    let mut all = None;
+    for found in records::payments(tree) {
+        let (key, mut record) = found?;
+        record.kept_from.0 = 0;
+        record.runs.iter_mut().for_each(|run| run.height = 0);
+        changes.payment(&key, &record);
+        all = Some(Hash::of_encoded(b"stepwise-payment-ids-v1", &(all, key, record)));
+    }
+    Ok(all)
 }
 
 impl State {
@@ -206,6 +230,18 @@ impl State {
     /// The [keys](payment_key) of the records that this state's block has written, in order.
     pub fn payment_keys(&self) -> &[Hash] {
         &self.payment_ids.written
+    }
+
+    /// Whether it has any record.
+    pub fn has_payment_ids(&self) -> Result<bool, Fault> {
+        Ok(records::queued_payments(&self.tree).next().transpose()?.is_some())
+    }
+
+    /// Adds its records to the accounts of a new chain, and gives what the genesis document must say of them.
+    pub fn carry_payment_ids(&self, accounts: &Tree) -> Result<(Tree, Option<Hash>), Fault> {
+        let mut changes = Changes::clearing(accounts)?;
+        let hash = carry(&mut changes, &self.tree)?;
+        Ok((changes.apply(accounts)?, hash))
     }
 
     /// The record of an envelope's payment id.
@@ -253,5 +289,48 @@ impl State {
     /// Whether the state has a record that would show it if this call had run.
     pub(crate) fn has_record_for(&self, transaction: &Transaction) -> Result<bool, Fault> {
         Ok(self.record_in_life(transaction)?.is_some())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use stepwise_state::{MemDisk, Range, Store};
+
+    /// The keys' numbers that are left of records from these heights and stamps, after one block.
+    fn left(kept_from: &[(Height, u64)], now: (Height, u64), most: usize) -> Vec<(u8, (Height, u64))> {
+        let (mut changes, store) = (Changes::default(), Store::create(Arc::new(MemDisk::new())).unwrap());
+        for (number, kept_from) in (0..).zip(kept_from.iter().copied()) {
+            let (digest, nonce, runs) = Default::default();
+            changes.payment(&Hash([number; 32]), &PaymentRecord { digest, nonce, count: 1, kept_from, runs });
+        }
+        let (tree, mut changes) = (changes.apply(&store.empty()).unwrap(), Changes::default());
+        forget(&mut changes, &tree, now, most).unwrap();
+        let tree = changes.apply(&tree).unwrap();
+        let left =
+            Vec::from_iter(records::payments(&tree).flatten().map(|(key, it)| (key.0[0], it.kept_from)));
+        assert_eq!(tree.totals(Range::System).items, 2 * left.len() as u64);
+        left
+    }
+
+    #[test]
+    fn a_record_goes_once_both_its_blocks_and_its_time_have_passed() {
+        let (records, (blocks, ms)) = ([(7, 1000), (8, 2000)], (PAYMENT_ID_BLOCKS, PAYMENT_ID_MS));
+        for (now, most, kept) in [
+            ((6 + blocks, 9 * ms), 9, 2),
+            ((9 * blocks, 999 + ms), 9, 2),
+            ((7 + blocks, 9 * ms), 9, 1),
+            ((9 * blocks, 1000 + ms), 9, 1),
+            ((8 + blocks, 2000 + ms), 9, 0),
+            ((8 + blocks, 2000 + ms), 1, 1),
+        ] {
+            assert_eq!(left(&records, now, most).len(), kept, "at {now:?}");
+        }
+    }
+
+    #[test]
+    fn a_record_that_was_stamped_in_the_future_begins_again_and_holds_back_no_other() {
+        let now = (9 + PAYMENT_ID_BLOCKS, 2 * PAYMENT_ID_MS);
+        assert_eq!(left(&[(7, u64::MAX), (8, 2000)], now, 9), [(0, now)]);
     }
 }

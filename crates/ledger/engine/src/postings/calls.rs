@@ -3,8 +3,8 @@
 use crate::{Fault, State};
 use std::{collections::VecDeque, mem::discriminant};
 use stepwise_types::{
-    Block, Hash, Height, Outcome, Receipts,
-    api::{CallOrigin, RanCall},
+    Block, Hash, Height, Outcome, Part, Receipts,
+    api::{CallOrigin, Enclosure, RanCall},
     encode,
     governance::{Action, Message},
     postings::{Origin, Posted},
@@ -44,6 +44,11 @@ impl State {
             call: sent.call,
             outcome: receipt.outcome,
             postings: None,
+            envelope: sent.part.map(|Part { envelope, index }| Enclosure {
+                id: envelope.id(self.chain_id()),
+                index,
+                payment_id: envelope.payment_id().map(String::from),
+            }),
         });
         let mut corrections =
             VecDeque::from_iter(block.body.governance.into_iter().filter_map(|message| match message {
@@ -100,6 +105,7 @@ impl State {
             call,
             outcome: Outcome::Succeeded,
             postings: None,
+            envelope: None,
         }
     }
 }

@@ -1,10 +1,15 @@
 //! Each call of an envelope runs by itself and once, and each call under a payment id runs once.
 
+use crate::keys::{changes, key, keys};
 use serde_json::Value;
-use stepwise_engine::{PAYMENT_ID_REUSED, Rejection};
-use stepwise_fixtures::ledger::{Chain, accounts, member, transfer};
+use stepwise_engine::{PAYMENT_ID_REUSED, Rejection, State};
+use stepwise_fixtures::ledger::*;
 use stepwise_types::{
-    Block, Envelope, Height, Outcome, Transaction, api::Fate, encode, limits::MAX_PAYMENT_LIFE_BLOCKS,
+    Block, Envelope, Genesis, Height, Outcome, Phase, Transaction,
+    api::Fate,
+    encode,
+    governance::{Action, Mode},
+    limits::MAX_PAYMENT_LIFE_BLOCKS,
 };
 
 /// Transfers from "a0" to "a1".
@@ -166,4 +171,96 @@ fn the_first_call_in_each_block_weighs_the_envelope_and_the_record() {
         assert!(weights[0] > 2 * weights[1] && encode(&proposal.block.body).len() < 4000);
         chain.finalize(proposal.block);
     }
+}
+
+/// Offers an envelope whose middle call must wait until `release` has happened.
+fn holds_back_only_the_middle_call(mut chain: Chain, waiting: Value, release: impl FnOnce(&mut Chain)) {
+    let calls = chain.enclose(Some("x"), &[transfer("a1", "a2", 1), waiting, transfer("a1", "a2", 2)]);
+    let calls = living(&chain, &calls, Some(1), 5000);
+    let proposal = chain.propose(0, Vec::new(), calls.clone());
+    assert_eq!(proposal.set_aside, [calls[1].id(chain.state.chain_id())]);
+    assert_eq!((chain.finalize(proposal.block), chain.balance("a2")), (vec![Outcome::Succeeded; 2], 1003));
+    release(&mut chain);
+    assert_eq!((offer(&mut chain, &calls), chain.balance("a2")), (vec![Outcome::Succeeded], 1003));
+    assert!(offer(&mut chain, &calls).is_empty());
+    if chain.state.system().migration.is_some() {
+        assert_eq!(
+            (chain.sweep(), chain.offline_root()),
+            (Phase::Finished, chain.state.header().ledger_root)
+        );
+    }
+}
+
+#[test]
+fn a_hold_or_a_parked_or_folding_account_holds_back_a_call_and_not_its_envelope() {
+    let mut held = Chain::new(&accounts(3, 0));
+    held.decide(Action::Hold(Some("place_hold".into())));
+    holds_back_only_the_middle_call(held, place_hold("a0", 1, 5), |chain| {
+        _ = chain.decide(Action::Lift(None))
+    });
+
+    let mut parked = Chain::new(&[accounts(3, 0), vec![("bad".into(), 424_242, vec![])]].concat());
+    parked.prepare("faulty/marrow-v2-trap-one");
+    holds_back_only_the_middle_call(parked, transfer("a1", "bad", 5), |chain| {
+        chain.prepare("faulty/marrow-v2-repair")
+    });
+
+    let mut folding = Chain::on_v2(&accounts(3, 1000));
+    folding.prepare("marrow-v3");
+    holds_back_only_the_middle_call(folding, transfer("a1", "a0", 5), |chain| _ = chain.sweep());
+}
+
+#[test]
+fn another_key_finishes_an_envelope_and_another_member_has_its_own_ids() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let calls = chain.enclose(Some("x"), &pay(&[1, 2, 4]));
+    let resigned = calls[0].envelope().unwrap().sign(chain.state.chain_id(), &key(1));
+    assert!(changes(&mut chain, 0, keys([0, 1])));
+    assert_eq!(offer(&mut chain, [&calls[0], &resigned[0], &resigned[1]]).len(), 2);
+    assert!(changes(&mut chain, 1, keys([1])) && offer(&mut chain, &calls).is_empty());
+    assert_eq!((offer(&mut chain, &resigned).len(), chain.balance("a1")), (1, 1007));
+
+    let (rival, open) = (key(2), [r#"{"open":{"account":"new"}}"#]);
+    chain.decide(Action::AddMembers(vec![rival.public()]));
+    assert_eq!(chain.state.payment(&rival.public(), "x").unwrap(), None);
+    let theirs = Envelope::new(rival.public(), None, 50, calls[0].nonce, Some("x".into()), open).unwrap();
+    let theirs = theirs.sign(chain.state.chain_id(), &rival);
+    assert_eq!(offer(&mut chain, &theirs), [Outcome::Succeeded]);
+}
+
+#[test]
+fn a_payment_id_outlasts_an_upgrade_a_return_and_a_new_chain() {
+    let (mut chain, file) = (Chain::new(&accounts(2, 0)), pay(&[1, 2, 4, 8]));
+    let send = |chain: &mut Chain, rows: usize| {
+        let calls = chain.enclose(Some("june"), &file);
+        (offer(chain, &calls[..rows]).len(), chain.balance("a1"))
+    };
+    assert_eq!(send(&mut chain, 1), (1, 1001));
+    chain.prepare_as("marrow-v2", Mode::Provisional);
+    assert_eq!(send(&mut chain, 2), (1, 1003));
+    chain.prepare_as("marrow-v1", Mode::Return);
+    assert_eq!((send(&mut chain, 3), chain.sweep()), ((1, 1007), Phase::Finished));
+
+    let (tree, payment_ids) = chain.state.carry_payment_ids(chain.state.tree()).unwrap();
+    let genesis =
+        Genesis { ledger_root: tree.ledger_root(), payment_ids, ..chain.state.genesis_document().clone() };
+    let found = |tree| State::genesis(RUNTIMES.clone(), tree, &genesis, &code("marrow-v1"));
+    assert!(found(tree.cleared(stepwise_state::Range::System)).is_err());
+    chain.state = found(found(tree).unwrap().tree().clone()).unwrap();
+    assert_eq!([4, 4].map(|rows| send(&mut chain, rows)), [(1, 1015), (0, 1015)]);
+}
+
+#[test]
+fn the_feed_gives_each_call_with_its_place_in_the_envelope() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let (calls, single) = (chain.enclose(Some("x"), &pay(&[1, 2])), chain.sign(&pay(&[4])[0]));
+    offer(&mut chain, [&single, &calls[1]]);
+    let (block, receipts, _) = chain.history[0].clone();
+    let stored = encode(&chain.state.calls_of(block, receipts).unwrap());
+    let ran: Vec<stepwise_types::api::RanCall> = borsh::from_slice(&stored).unwrap();
+    let [first, second] = [0, 1].map(|index| ran[index].at(1, index, 0));
+    let (envelope, chain_id) = (second.envelope.unwrap(), chain.state.chain_id());
+    assert_eq!((first.envelope, second.id, second.postings.unwrap().len()), (None, calls[1].id(chain_id), 2));
+    assert_eq!((envelope.id, envelope.index), (calls[0].envelope().unwrap().id(chain_id), 1));
+    assert_eq!(envelope.payment_id.unwrap(), "x");
 }

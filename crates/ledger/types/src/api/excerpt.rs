@@ -43,6 +43,7 @@ impl FinalCall {
             }
         }
         self.excerpt = reader.is_some() && reader != self.signer;
+        self.envelope.take_if(|_| self.excerpt);
         if postings.is_empty() && self.excerpt {
             (self.call, self.nonce, self.references) = ("{}".to_owned(), None, Vec::new());
         }
@@ -181,7 +182,7 @@ mod tests {
     use super::*;
     use crate::{
         Hash, Nonce, Outcome, PublicKey,
-        api::{CallOrigin, RanCall},
+        api::{CallOrigin, Enclosure, RanCall},
         postings::{CallPostings, PostingRef},
     };
     use serde_json::json;
@@ -236,10 +237,20 @@ mod tests {
             call,
             outcome,
             postings,
+            envelope: Some(Enclosure { id: Hash([3; 32]), index: 4, payment_id: Some("third".into()) }),
         }
         .at(1, 0, 0);
         let Ok(()) = call.narrow(&mut Mine, Some(reader), false);
         call
+    }
+
+    #[test]
+    fn only_the_payer_sees_the_envelope() {
+        let call = json!({"transfer": {"from": "payer", "to": "mine"}});
+        assert_eq!(
+            [PAYER, PublicKey([7; 32])].map(|it| seen_by(it, &call).envelope.is_some()),
+            [true, false]
+        );
     }
 
     #[test]

@@ -4,6 +4,7 @@ use super::{Fate, TransactionStatus, references};
 use crate::{Hash, Height, Nonce, Outcome, PublicKey, postings::CallPostings};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use std::io::{self, Read};
 use utoipa::ToSchema;
 
 /// A count of an asset's smallest unit, written as a decimal string.
@@ -59,6 +60,18 @@ pub enum CallOrigin {
     Conversion,
 }
 
+/// Where a call stood in its envelope. Only its member and operators are told.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Enclosure {
+    /// The envelope's id.
+    pub id: Hash,
+    /// The call's position in it, from 0.
+    pub index: u16,
+    /// Its payment id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payment_id: Option<String>,
+}
+
 /// A call that a finalized block ran.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FinalCall {
@@ -79,6 +92,9 @@ pub struct FinalCall {
     pub starts: Option<Height>,
     /// The last height at which it could have run.
     pub expires: Height,
+    /// Its envelope, if it came in one. Absent in an excerpt.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub envelope: Option<Enclosure>,
     /// The JSON text, exactly as it was signed unless this is an excerpt.
     pub call: String,
     /// `succeeded` or `failed`.
@@ -100,7 +116,7 @@ pub struct FinalCall {
 }
 
 /// A [`FinalCall`] without its place, in a third of the bytes.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 #[expect(missing_docs, reason = "the fields are those of FinalCall")]
 pub struct RanCall {
     pub origin: CallOrigin,
@@ -112,6 +128,32 @@ pub struct RanCall {
     pub call: String,
     pub outcome: Outcome,
     pub postings: Option<CallPostings>,
+    pub envelope: Option<Enclosure>,
+}
+
+/// Stands before the enclosure of a call that has one. No origin is encoded so.
+const ENCLOSED: u8 = 0xff;
+
+impl BorshSerialize for RanCall {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { origin, id, signer, nonce, starts, expires, call, outcome, postings, envelope } = self;
+        envelope.iter().try_for_each(|envelope| borsh::to_writer(&mut *writer, &(ENCLOSED, envelope)))?;
+        borsh::to_writer(writer, &(origin, id, signer, nonce, starts, expires, call, outcome, postings))
+    }
+}
+
+impl BorshDeserialize for RanCall {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (envelope, origin) = match u8::deserialize_reader(reader)? {
+            ENCLOSED => {
+                <(Enclosure, _)>::deserialize_reader(reader).map(|(it, origin)| (Some(it), origin))?
+            }
+            origin => (None, borsh::from_slice(&[origin])?),
+        };
+        let (id, signer, nonce, starts, expires, call, outcome, postings) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { origin, id, signer, nonce, starts, expires, call, outcome, postings, envelope })
+    }
 }
 
 impl RanCall {
@@ -143,6 +185,7 @@ impl RanCall {
             nonce,
             starts,
             expires,
+            envelope: self.envelope.clone(),
             call,
             status,
             error,

@@ -141,6 +141,8 @@ impl Peers {
         const LIE: &str = "it offered a state that was not finalized";
         let (ledger, [_, _, system, _]) = (ledger_root_of(&offer.roots), &offer.roots);
         match &offer.sealed {
+            // Only a seal vouches for the system state, which has the records that such a chain has taken over.
+            None if self.genesis().payment_ids.is_some() => return Err(Miss::Behind),
             None if ledger == self.genesis().ledger_root => {}
             Some(sealed) if (ledger, *system) == (sealed.header.ledger_root, sealed.header.system_root) => {
                 self.check_not_outlived(&sealed.header).await?;

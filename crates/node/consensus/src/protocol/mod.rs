@@ -29,6 +29,7 @@ pub mod tests {
             },
             member_keys: Vec::new(),
             held_calls: Default::default(),
+            payment_ids: None,
         };
         (keys, genesis)
     }

@@ -44,6 +44,7 @@ pub fn genesis(keys: &[Keys], block_time: Duration) -> Genesis {
         },
         member_keys: Vec::new(),
         held_calls: Default::default(),
+        payment_ids: None,
     }
 }
 

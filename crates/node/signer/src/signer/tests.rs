@@ -28,6 +28,7 @@ fn founders() -> Committee {
         params,
         member_keys: Vec::new(),
         held_calls: Default::default(),
+        payment_ids: None,
     })
     .unwrap()
 }

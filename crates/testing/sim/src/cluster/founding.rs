@@ -69,6 +69,7 @@ pub fn genesis_of(accounts: u64, block_weight: u64, step_weight: u64) -> (TempDi
         params: Params { block_weight, step_weight, ..Params::for_devnet(BLOCK_TIME, 1) },
         member_keys: Vec::new(),
         held_calls: Default::default(),
+        payment_ids: None,
     };
     writer.finish(&State::genesis(runtimes(), tree, &genesis, V1).unwrap()).unwrap();
     let snapshot = Snapshot::open(dir.path(), runtimes()).unwrap();

@@ -61,6 +61,7 @@ impl Founding {
             params: scenario.params,
             member_keys: Vec::new(),
             held_calls: Default::default(),
+            payment_ids: None,
         };
         operators.push(SecretKey::from_seed(genesis.chain_id().0));
         let state = State::genesis(runtimes(), tree, &genesis, V1)?;

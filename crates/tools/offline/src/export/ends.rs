@@ -15,13 +15,14 @@ const LAST: usize = 2;
 const ONLY: usize = 3;
 
 /// From the lowest bit up.
-const LACKED: [Dropped; 6] = [
+const LACKED: [Dropped; 7] = [
     Dropped::Pause,
     Dropped::Changes,
     Dropped::Motions,
     Dropped::BlockTime,
     Dropped::Weight,
     Dropped::WayBack,
+    Dropped::PaymentIds,
 ];
 
 /// The last row of the highest rank ends the export. So equal ledgers give the same lines, though a fold changes

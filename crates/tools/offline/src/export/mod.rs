@@ -57,7 +57,8 @@ pub fn export_snapshot(
 ) -> Result<Vec<String>, Error> {
     let snapshot = Snapshot::open(snapshot, crate::runtimes())?;
     uncorrected.check(snapshot.state())?;
-    let (kinds, names) = crate::genesis::dropped::lacked(snapshot.state(), None, &[]);
+    let (kinds, names) =
+        crate::genesis::dropped::lacked(snapshot.state(), None, &[crate::Dropped::PaymentIds]);
     write_privately(file, |out| export_lacking(snapshot.state(), format, &kinds, out).map(drop))?;
     Ok(names)
 }

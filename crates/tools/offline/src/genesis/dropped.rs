@@ -22,6 +22,8 @@ pub enum Dropped {
     BlockTime,
     /// The way back of a provisional upgrade, which becomes final
     WayBack,
+    /// The records of members' payment ids, which only an export lacks. The new chain then pays a file that is sent again
+    PaymentIds,
 }
 
 /// This names every field of the system state, so that a new one does not compile until it is carried or refused.
@@ -94,16 +96,25 @@ fn found_in(state: &State, enacted: Option<Hash>) -> Vec<(Dropped, String)> {
     if let Some(way) = system.provisional() {
         found.push((Dropped::WayBack, format!("the way back to {}", way.old_code)));
     }
+    // A store that cannot say fails whatever reads it next.
+    if state.has_payment_ids().unwrap_or(true) {
+        found.push((
+            Dropped::PaymentIds,
+            "the records of payment ids, which keep a payment that is sent again from running".to_owned(),
+        ));
+    }
     found
 }
 
-/// The same without the holds on calls, unless they are to be `dropped`.
+/// The same without the holds on calls and the payment ids, unless they are to be `dropped`.
 pub(crate) fn lacked(
     state: &State,
     enacted: Option<Hash>,
     dropped: &[Dropped],
 ) -> (Vec<Dropped>, Vec<String>) {
-    let is_lost = |(kind, _): &(Dropped, String)| *kind != Dropped::Holds || dropped.contains(kind);
+    let is_lost = |(kind, _): &(Dropped, String)| {
+        ![Dropped::Holds, Dropped::PaymentIds].contains(kind) || dropped.contains(kind)
+    };
     let (mut kinds, names): (Vec<_>, _) = found_in(state, enacted).into_iter().filter(is_lost).unzip();
     kinds.dedup();
     (kinds, names)

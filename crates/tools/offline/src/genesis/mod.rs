@@ -210,13 +210,7 @@ pub fn found<R: Send>(
         ledger_root: tree.ledger_root(),
         code_hash: runtime.hash(),
     };
-    finish_with(
-        writer,
-        tree,
-        Carried { members, member_keys: Vec::new(), held_calls },
-        MARROW_V1,
-        unadopted_params(),
-    )?;
+    finish_with(writer, tree, Carried::new(members, held_calls), MARROW_V1, unadopted_params())?;
     Ok(founded)
 }
 
@@ -230,14 +224,27 @@ pub struct Carried {
     members: Vec<PublicKey>,
     member_keys: Vec<MemberKeys>,
     held_calls: Held,
+    /// The state whose records of payment ids go on.
+    paid_in: Option<State>,
 }
 
 impl Carried {
-    /// As in `state`, so that no revoked key signs again and no held call runs, unless the holds are `dropped`.
+    fn new(members: Vec<PublicKey>, held_calls: Held) -> Self {
+        Self { members, member_keys: Vec::new(), held_calls, paid_in: None }
+    }
+
+    /// As in `state`, so that no revoked key signs again, no held call runs and no payment runs again, unless the
+    /// holds or the payment ids are `dropped`.
     pub fn from(state: &State, dropped: &[Dropped]) -> Self {
         let held_calls =
             if dropped.contains(&Dropped::Holds) { Held::default() } else { state.holds().carried() };
-        Self { members: state.members().to_vec(), member_keys: state.system().keyring.changed(), held_calls }
+        let paid_in = (!dropped.contains(&Dropped::PaymentIds)).then(|| state.clone());
+        Self {
+            members: state.members().to_vec(),
+            member_keys: state.system().keyring.changed(),
+            held_calls,
+            paid_in,
+        }
     }
 }
 
@@ -249,12 +256,16 @@ fn unadopted_params() -> Params {
 fn finish_with(
     writer: Writer,
     tree: Tree,
-    Carried { mut members, member_keys, held_calls }: Carried,
+    Carried { mut members, member_keys, held_calls, paid_in }: Carried,
     code: &[u8],
     mut params: Params,
 ) -> Result<(), Error> {
     members.sort_unstable();
-    if !member_keys.is_empty() || !held_calls.is_empty() {
+    let (tree, payment_ids) = match paid_in {
+        Some(state) => state.carry_payment_ids(&tree)?,
+        None => (tree, None),
+    };
+    if !member_keys.is_empty() || !held_calls.is_empty() || payment_ids.is_some() {
         params.protocol = stepwise_types::Protocol::newest();
     }
     let genesis = Genesis {
@@ -266,6 +277,7 @@ fn finish_with(
         params,
         member_keys,
         held_calls,
+        payment_ids,
     };
     Ok(writer.finish(&State::genesis(crate::runtimes(), tree, &genesis, code)?)?)
 }

@@ -257,3 +257,34 @@ async fn no_hold_on_calls_is_lost_between_an_export_and_its_import() {
     let report = from_snapshot(&snapshot, None, &options, &out).unwrap();
     assert!(report.dropped == ["the suspension of every call"] && open(&out).holds().is_empty());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn payments_in_envelopes_are_corrected_audited_and_remembered_by_a_successor() {
+    let mut chain = Chain::archived();
+    chain.encloses = true;
+    let wrong = chain.authorize(&faulty("wrong"));
+    chain.decide(Action::Pace(Ceiling::default()));
+    chain.sweep();
+    let record = |state: &State| state.payment(&key(1).public(), &wrong.to_string()).unwrap().unwrap();
+    let first = record(&chain.state);
+    for message in authorized(&mut chain, &module("marrow-v2-correction")).await {
+        chain.block(vec![message]);
+    }
+    let audit = audit(&chain).await;
+    assert!(audit.transactions_replayed > 100 && record(&chain.state) == first, "{audit}");
+    assert!(audit.passed, "{audit}");
+
+    let path = chain.save().await;
+    let (snapshot, out) = (Snapshot::open(&path, crate::runtimes()).unwrap(), path.with_extension("new"));
+    from_snapshot(&snapshot, None, &SuccessorOptions::default(), &out).unwrap();
+    let carried = record(&open(&out));
+    assert_eq!(carried.ran(32), first.ran(32).map(|(id, _, outcome)| (id, 0, outcome)));
+    assert!(carried.digest == first.digest && carried.ran(32).is_some());
+
+    let (rows, lacked) = export_file(&path, Format::JsonLines);
+    assert!(
+        lacked.contains("payment ids")
+            && import(&rows, Vec::new()).unwrap_err().contains("--drop payment-ids")
+    );
+    assert!(import(&rows, vec![Dropped::PaymentIds]).is_ok());
+}

@@ -153,7 +153,7 @@ fn import_from(
         code_hash: runtime.hash(),
         layout: runtime.manifest().layout,
     };
-    finish(writer, tree, Carried { members, member_keys: Vec::new(), held_calls }, code)?;
+    finish(writer, tree, Carried::new(members, held_calls), code)?;
     folder.keep()?;
     Ok(Imported { warnings: warn(warnings, &owners), ..imported })
 }
