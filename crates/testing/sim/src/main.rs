@@ -44,6 +44,8 @@ enum Family {
     BlockTimes,
     /// A migration or disasters, while members' keys change
     Keys,
+    /// Envelopes and payment ids, amid a migration, disasters or returns, while keys change
+    Envelopes,
     /// Scheduled calls across three upgrades, under ordinary faults
     Schedules,
     /// The same, with merges and new numbers
@@ -82,6 +84,7 @@ fn main() -> anyhow::Result<ExitCode> {
             Family::Everything => Scenario::everything(seed),
             Family::BlockTimes => Scenario::block_times(seed),
             Family::Keys => Scenario::keys(seed),
+            Family::Envelopes => Scenario::envelopes(seed),
             Family::WayBack => Scenario::way_back(seed),
             Family::Features => Scenario::features(seed),
             Family::Jobs => Scenario::jobs(seed),

@@ -11,7 +11,7 @@ use stepwise_node::{Halt, TransactionStatus};
 use stepwise_signer::Place;
 use stepwise_timekeeper::{Chain, Charge, Log, Verdict};
 use stepwise_trust::Recovery;
-use stepwise_types::{Block, Hash, Header, Height, Layout, PublicKey, Receipts};
+use stepwise_types::{Block, Hash, Header, Height, Layout, PublicKey, Receipts, Transaction};
 
 /// How often each kind of fault, lie or event occurred.
 pub type Counts = BTreeMap<&'static str, u64>;
@@ -45,6 +45,8 @@ pub struct Record {
     pub held: Vec<(usize, Header)>,
     /// What each client's transaction asked for.
     pub calls: BTreeMap<Hash, Call>,
+    /// Those of them that are calls of envelopes.
+    pub enclosed: BTreeMap<Hash, Transaction>,
     /// What nodes told clients.
     pub answers: Vec<Answer>,
     /// By machine, its faults, and for an honest validator how it stood and what it spent on blocks.
@@ -182,6 +184,7 @@ impl Record {
             invalid: Vec::new(),
             held: Vec::new(),
             calls: BTreeMap::new(),
+            enclosed: BTreeMap::new(),
             answers: Vec::new(),
             handicaps: BTreeMap::new(),
             stops: Vec::new(),
@@ -228,7 +231,9 @@ impl Record {
             ("transactions", transactions),
             ("double votes", self.double_votes.len()),
         ];
-        self.counts.extend(totals.map(|(name, count)| (name, count as u64)));
+        let payments = crate::check::Payments::of(self).ok().filter(|_| !self.enclosed.is_empty());
+        let of_payments = payments.map(|payments| payments.counts(self)).into_iter().flatten();
+        self.counts.extend(totals.into_iter().chain(of_payments).map(|(name, count)| (name, count as u64)));
     }
 
     /// The timekeeper's verdict on each honest validator.

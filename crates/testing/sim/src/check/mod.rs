@@ -5,6 +5,7 @@ mod budget;
 mod catching_up;
 mod code;
 mod counters;
+mod envelopes;
 mod halts;
 mod joins;
 mod keys;
@@ -20,6 +21,7 @@ mod roots;
 mod schedules;
 mod votes;
 
+pub(crate) use envelopes::Payments;
 pub use pace::{pace_over_each_migration, pace_whatever_the_ceiling};
 
 use crate::Record;
@@ -35,8 +37,9 @@ pub struct Checker {
 }
 
 /// Every checker of this library.
-pub const ALL: [Checker; 18] = [
+pub const ALL: [Checker; 19] = [
     Checker { name: "once", check: once::check },
+    Checker { name: "envelopes", check: envelopes::check },
     Checker { name: "keys", check: keys::check },
     Checker { name: "roots", check: roots::check },
     Checker { name: "recoveries", check: recoveries::check },

@@ -1,5 +1,6 @@
 //! No transaction runs twice or late, and what a client was told of one is what the chain holds.
 
+use super::Payments;
 use crate::{Answer, Record, Said};
 use anyhow::{Result, ensure};
 use std::collections::BTreeMap;
@@ -16,12 +17,15 @@ pub fn check(record: &Record) -> Result<()> {
             ensure!(ran.insert(id, (height, &receipt.outcome)).is_none(), "{id} ran again at {height}");
         }
     }
+    let payments = Payments::of(record)?;
     for answer @ Answer { height: served, said, .. } in &record.answers {
         let (Said::Status(id, _) | Said::Rejected(id, ..)) = said else { continue };
-        let truth = ran.get(id).copied();
+        let (own, enclosed) = (ran.get(id).copied(), record.enclosed.get(id));
+        // A call that has not run itself ends as its payment does.
+        let ending = enclosed.and_then(|call| payments.ending(call));
+        let truth = own.or(ending.as_ref().map(|(height, outcome)| (*height, outcome)));
         // A node may have forgotten what ran before its window.
-        let must_know =
-            truth.is_some_and(|(height, _)| height <= *served && height + EXPIRY_WINDOW > *served);
+        let must_know = own.is_some_and(|(height, _)| height <= *served && height + EXPIRY_WINDOW > *served);
         let is_right = match said {
             Said::Status(_, Succeeded { height }) => truth == Some((*height, &Outcome::Succeeded)),
             Said::Status(_, Failed { height, error }) => {
@@ -32,6 +36,9 @@ pub fn check(record: &Record) -> Result<()> {
             Said::Status(_, Unknown) => !must_know,
             Said::Rejected(_, Rejection::Expired { next }, _) => {
                 !must_know && truth.is_none_or(|(height, _)| height < *next)
+            }
+            Said::Rejected(_, Rejection::PaymentIdReused, _) => {
+                enclosed.and_then(|call| payments.reused_from(call)).is_some_and(|height| height <= *served)
             }
             // It may have been signed at a height that operators then gave up.
             Said::Rejected(_, Rejection::TooEarly { .. }, _) => {

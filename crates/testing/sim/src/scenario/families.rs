@@ -177,6 +177,20 @@ impl Scenario {
         scenario
     }
 
+    /// Banks send files again and again, amid [`Self::migration`], [`Self::disasters`] or [`Self::way_back`].
+    pub fn envelopes(seed: u64) -> Self {
+        let mut scenario =
+            [Self::migration, Self::disasters, Self::migration, Self::way_back][seed as usize % 4](seed);
+        for workload in &mut scenario.workloads {
+            if let Workload::Payments { clients } = workload {
+                *clients = 2;
+            }
+        }
+        scenario.workloads.extend([Workload::Envelopes; 2]);
+        scenario.workloads.extend((seed % 8 < 4).then_some(Workload::Keys));
+        scenario
+    }
+
     /// A small ledger whose roster changes, while any number of validators lose their memory and their disks.
     pub fn disasters(seed: u64) -> Self {
         let (random, usual) = (&mut generator(seed, 1), Self::migration(seed));

@@ -48,7 +48,7 @@ impl World {
     }
 
     /// One of the keys that sign for a member in the next block. With only one, it draws nothing from the seed.
-    fn present_key(&self, member: &PublicKey) -> SecretKey {
+    pub(super) fn present_key(&self, member: &PublicKey) -> SecretKey {
         let present = self.latest.borrow().system().keyring.of(member).keys;
         let first = self.founding.members.iter().find(|key| present.iter().eq([&key.public()]));
         first.cloned().unwrap_or_else(|| {

@@ -2,6 +2,7 @@
 
 mod block_times;
 mod broken_upgrade;
+mod envelopes;
 mod keys;
 mod merges;
 mod motions;
@@ -62,6 +63,8 @@ pub enum Workload {
     },
     /// A client that signs long-lived transactions, and sends each again and again.
     LongLives,
+    /// A client that sends envelopes, and sends them again with other nonces, starts and calls.
+    Envelopes,
     /// Members that add and revoke keys, and motions that replace them.
     Keys,
     /// Three times the calls that blocks hold, until pools refuse some.
@@ -81,6 +84,7 @@ impl Workload {
             | Self::Keys
             | Self::OddAmounts
             | Self::LongLives
+            | Self::Envelopes
             | Self::ExpiringHolds => "settle every transaction",
             Self::Upgrade(_) | Self::Schedules(_) | Self::Returns { .. } => "finish the migration",
             Self::Merges => "settle the merges",
@@ -101,6 +105,7 @@ impl Workload {
                 | Self::Keys
                 | Self::OddAmounts
                 | Self::LongLives
+                | Self::Envelopes
                 | Self::ExpiringHolds
         )
     }
@@ -113,6 +118,7 @@ impl Workload {
                 join_all((0..clients).map(|_| world.host.spawn("client", payments::client(world.clone()))))
                     .await;
             }
+            Self::Envelopes => envelopes::run(&world).await,
             Self::Keys => keys::run(&world).await,
             Self::Seals => seals::run(&world).await,
             Self::Upgrade(migration) => upgrade::run(&world, migration).await,

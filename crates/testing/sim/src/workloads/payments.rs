@@ -49,7 +49,7 @@ pub async fn replay_long_lived(world: &World) {
     }
 }
 
-fn hear_ending(world: &World, site: usize, transaction: &Transaction) -> Option<()> {
+pub(super) fn hear_ending(world: &World, site: usize, transaction: &Transaction) -> Option<()> {
     let state = world.endpoints[site].node()?.serving().ok()?;
     let ending = state.ending_of(transaction).ok()??;
     let status = match (ending.height, ending.coded_error.or(ending.error)) {
@@ -111,7 +111,7 @@ pub(super) fn draw_hold(world: &World, account: usize) -> u64 {
 }
 
 /// A call, and the account whose owner signs it. The marked account keeps its balance.
-fn draw_call(world: &World) -> (usize, Call) {
+pub(super) fn draw_call(world: &World) -> (usize, Call) {
     let (index, other) = (draw_account(world), draw_account(world));
     let (account, hold) = (account_id(index), draw_hold(world, index));
     let amount = if index == MARKED || other == MARKED { 0 } else { world.below(600) as u64 };
@@ -157,17 +157,27 @@ impl World {
     }
 
     pub async fn submit(&self, site: usize, transaction: &Transaction) -> Option<Result<Hash, Refused>> {
-        let (least, batch) = (self.least(site)?, vec![transaction.clone()]);
+        self.submit_all(site, vec![transaction.clone()]).await?.pop()
+    }
+
+    pub async fn submit_all(
+        &self,
+        site: usize,
+        batch: Vec<Transaction>,
+    ) -> Option<Vec<Result<Hash, Refused>>> {
+        let (least, chain_id) = (self.least(site)?, self.founding.state.chain_id());
+        let ids = Vec::from_iter(batch.iter().map(|transaction| transaction.id(chain_id)));
         let submit = async move |node: Node| {
             let sent_at = *node.heights().borrow();
-            (sent_at, node.submit(batch).await.remove(0), *node.heights().borrow())
+            (sent_at, node.submit(batch).await, *node.heights().borrow())
         };
-        let (sent_at, verdict, height) = self.endpoints[site].request(submit).await?;
-        if let Err(Refused::Invalid(rejection)) = &verdict {
-            let id = transaction.id(&self.founding.genesis.chain_id());
-            self.hear(site, height, least, Said::Rejected(id, rejection.clone(), sent_at));
+        let (sent_at, verdicts, height) = self.endpoints[site].request(submit).await?;
+        for (id, verdict) in ids.into_iter().zip(&verdicts) {
+            if let Err(Refused::Invalid(rejection)) = verdict {
+                self.hear(site, height, least, Said::Rejected(id, rejection.clone(), sent_at));
+            }
         }
-        Some(verdict)
+        Some(verdicts)
     }
 
     pub fn status(&self, site: usize, id: Hash) -> Option<TransactionStatus> {

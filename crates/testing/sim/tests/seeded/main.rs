@@ -4,6 +4,7 @@ mod block_times;
 mod checkers;
 mod churn;
 mod disasters;
+mod envelopes;
 mod everything;
 mod features;
 mod keys;
