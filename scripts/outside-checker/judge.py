@@ -104,6 +104,34 @@ def finality(events: Events) -> Problems:
             yield "a payment never ran", call
 
 
+def files(events: Events) -> Problems:
+    """Each payment of a file ran once, however often it was signed, and no other calls ran under its id."""
+    ran = {call["id"]: call for call in events["call"]}
+    rows: dict[str, dict[int, list[Json]]] = defaultdict(lambda: defaultdict(list))
+    for envelope in events["envelope"]:
+        if envelope["is_reuse"] and ran.keys() & envelope["ids"]:
+            yield "a reused payment id ran", envelope
+        for row, name in enumerate([] if envelope["is_reuse"] else envelope["ids"]):
+            rows[envelope["payment_id"]][row] += [ran[name]] if name in ran else []
+    for payment_id, runs in rows.items():
+        for row, calls in runs.items():
+            if len(calls) != 1:
+                yield "a file paid twice" if calls else "a file's payment never ran", [payment_id, row]
+    for answer in events["paid"]:
+        truth = [call for calls in rows[answer["payment_id"]].values() for call in calls]
+        said, right = (
+            [(it["id"], it["height"], it["status"]) for it in some] for some in (answer["calls"], truth)
+        )
+        if said != right:
+            yield "a payment id's record is wrong", answer
+
+
+def signers_of(events: Events) -> dict[str, str]:
+    """The member of each call that the checker has signed."""
+    enclosed = {name: envelope["signer"] for envelope in events["envelope"] for name in envelope["ids"]}
+    return enclosed | {call["id"]: call["signer"] for call in events["signed"]}
+
+
 def chain(events: Events, codes: Codes) -> Problems:
     """Promises 2, 3 and 5: one chain of headers, with the right code and counters that add up."""
     headers: dict[int, Json] = {}
@@ -169,11 +197,15 @@ def behaviour(events: Events, codes: Codes) -> Problems:
 def refusals(events: Events, codes: Codes) -> Problems:
     """Promises 3 and 4: a refusal can be retried, unless the request is too early or too late for good."""
     shown = first_shown(events)
+    reuses = {envelope["nonce"] for envelope in events["envelope"] if envelope["is_reuse"]}
     for event in events["refusal"]:
         body = event["body"]
         if event["type"] in ("bad-query", "bad-call"):
             if event["least"] >= known_from(json.loads(body["call"]) if "call" in body else body, codes):
                 yield "old logic after its height", event
+        elif event["type"] == "payment-id-reused":
+            if body.get("nonce") not in reuses:
+                yield "a repeat was refused", event
         elif event["type"] == "expired":
             if bisect.bisect(shown, event["at"] + 1) <= body["expires"]:
                 yield "expired too early", event
@@ -196,7 +228,7 @@ def waits(events: Events, codes: Codes) -> Iterator[Json]:
 def exported(events: Events, rows: Path, height: int, export: Path) -> Problems:
     """Promise 5: after the migrations, the watched accounts' rows are those of the books, and no others."""
     books, stored = Books(rows), Books(export)
-    signers = {call["id"]: call["signer"] for call in events["signed"]}
+    signers = signers_of(events)
     for call in events["call"]:
         if call["height"] <= height and call["status"] == "succeeded":
             [(verb, terms)] = json.loads(call["call"]).items()
@@ -208,7 +240,7 @@ def exported(events: Events, rows: Path, height: int, export: Path) -> Problems:
 
 def answers(events: Events, rows: Path) -> Problems:
     """Promise 4: outcomes and reads are those of the books."""
-    books, signers = Books(rows), {call["id"]: call["signer"] for call in events["signed"]}
+    books, signers = Books(rows), signers_of(events)
     complete = max(page["complete"] for page in events["page"])
     for event in sorted(
         events["call"] + events["read"], key=lambda event: (event["height"], "query" in event)
@@ -285,6 +317,7 @@ def judge(events: Events, options: argparse.Namespace) -> dict[str, list[Any]]:
     codes, found = options.code, defaultdict(list)
     for rule, evidence in (
         *finality(events),
+        *files(events),
         *chain(events, codes),
         *quorum(events, *options.no_quorum),
         *stamps(events),

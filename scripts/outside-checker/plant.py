@@ -78,6 +78,17 @@ def finalize_in_split(events: Events) -> None:
     middle(events, "block").update(time_ms=(start + 1) * 1000, at=end - 1)
 
 
+def run_again(is_reuse: bool) -> Callable[[Events], None]:
+    """Has the feed list a call of an envelope that did not run."""
+
+    def plant(events: Events) -> None:
+        ran = {call["id"] for call in events["call"]}
+        names = (name for it in events["envelope"] if it["is_reuse"] == is_reuse for name in it["ids"])
+        events["call"].append({**events["call"][-1], "id": next(it for it in names if it not in ran)})
+
+    return plant
+
+
 def overrun(events: Events) -> None:
     events["block"][-1].update(work={"total_ms": options.budget_ms + 1})
 
@@ -88,6 +99,11 @@ BUGS: dict[str, Callable[[Events], None]] = {
     "a payment never ran": edit("signed", id="0"),
     "an accepted payment never ran": edit("accepted", id="0"),
     "ran twice": lambda events: events["twice"].append({}),
+    "a file paid twice": run_again(is_reuse=False),
+    "a reused payment id ran": run_again(is_reuse=True),
+    "a file's payment never ran": edit("envelope", payment_id="lost", ids=["0"], is_reuse=False),
+    "a payment id's record is wrong": lambda events: middle(events, "paid")["calls"][0].update(height=1),
+    "a repeat was refused": edit("refusal", type="payment-id-reused", body={}),
     "final without a quorum": finalize_in_split,
     "a wrong stamp": edit_header(time_ms=0),
     "new logic before its height": answer_early,

@@ -166,6 +166,41 @@ async def pay(key: Ed25519PrivateKey, call: Json) -> None:
     await Node().read(any_query(), outcome["height"] or 0)
 
 
+async def enclose(key: Ed25519PrivateKey, payment_id: str, calls: list[Json], is_reuse: bool = False) -> None:
+    """Signs calls in a new envelope, and sends it to one node."""
+    (node, status), texts, nonce = await latest(), [json.dumps(call) for call in calls], os.urandom(16)
+    signer, expires = key.public_key().public_bytes_raw(), status["height"] + random.choice([3, 50])
+    signed = b"stepwise-tx-v3" + bytes.fromhex(status["chain_id"]) + signer + bytes(8)
+    signed += expires.to_bytes(8, "big") + nonce + bytes([len(payment_id)]) + payment_id.encode()
+    signed += b"".join(len(text).to_bytes(4, "big") + text.encode() for text in texts)
+    name = hashlib.sha256(signed).digest()
+    ids = [hashlib.sha256(name + row.to_bytes(4, "big")).hexdigest() for row in range(len(texts))]
+    body = {"signer": signer.hex(), "expires": expires, "nonce": nonce.hex(), "calls": texts}
+    body |= {"payment_id": payment_id, "signature": key.sign(signed).hex()}
+    note("envelope", ids=ids, is_reuse=is_reuse, **{it: body[it] for it in ("signer", "nonce", "payment_id")})
+    await node.ask("/v1/transactions", body, status["height"])
+
+
+async def pay_file(key: Ed25519PrivateKey, payment_id: str) -> None:
+    """Signs a file again and again, as a bank that forgets would, until a node says that all of it has run."""
+    calls = [call for call in (any_call() for _ in range(6)) if "batch" not in call]
+    calls += [{"transfer": {"from": BUSY[0], "to": BUSY[1], "amount": amount}} for amount in "12"]
+    path = f"/v1/payment-ids/{payment_id}?member={key.public_key().public_bytes_raw().hex()}"
+    for is_again in (False, True):
+        while time.time() < END.value + 120:
+            await asyncio.gather(*(enclose(key, payment_id, calls) for _ in range(2)))
+            await asyncio.sleep(2)
+            answer = await (node := Node()).ask(path)
+            if answer and answer["record"] and all(answer["record"]["calls"]):
+                note("paid", node=node.url, payment_id=payment_id, calls=answer["record"]["calls"])
+                break
+        await enclose(key, payment_id, [*calls[1:], calls[-1]], is_reuse=True)
+        if not is_again:
+            later = time.time() + random.uniform(0, 30)
+            while time.time() < min(later, END.value):
+                await asyncio.sleep(0.5)
+
+
 def any_call() -> Json:
     source, target = random.sample(BUSY, 2)
     amount, hold = str(random.randrange(60_000)), str(random.randrange(6))
@@ -184,7 +219,7 @@ def any_call() -> Json:
 
 
 async def payments() -> None:
-    """Opens and funds the accounts, and then makes five calls a second. Some are bound to fail."""
+    """Opens and funds the accounts, and then makes five calls a second and a file every other. Some are bound to fail."""
     key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(OPTIONS.key.read_text()))
     holds = itertools.product(QUIET, "123")
     stages: list[list[Json]] = [
@@ -198,8 +233,10 @@ async def payments() -> None:
     for calls in stages:
         await asyncio.gather(*(pay(key, call) for call in calls))
     async with asyncio.TaskGroup() as open_payments:
-        while time.time() < END.value:
+        for turn in itertools.takewhile(lambda _: time.time() < END.value, itertools.count()):
             open_payments.create_task(pay(key, any_call()))
+            if turn % 10 == 0:
+                open_payments.create_task(pay_file(key, f"file-{turn}"))
             await asyncio.sleep(0.2)
 
 
