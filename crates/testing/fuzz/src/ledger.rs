@@ -171,7 +171,13 @@ pub fn blocks() -> Vec<Vec<u8>> {
         Message::Due(Due { schedule: 3, passed: 2, skipped: vec![1] }),
         Message::Readiness(Readiness::sign(chain_id, &key, 0, None).on_branch(branch, &key)),
     ];
-    blocks.extend([flood, later]);
+    let mut enclosed = blocks[0].clone();
+    for (at, payment_id) in [(0, None), (3, Some("x".to_owned()))] {
+        let Transaction { signer, expires, nonce, ref call, .. } = lasting;
+        let envelope = stepwise_types::Envelope::new(signer, None, expires, nonce, payment_id, [call, call]);
+        enclosed.body.transactions.splice(at..at, envelope.unwrap().sign(chain_id, &member()));
+    }
+    blocks.extend([flood, later, enclosed]);
     blocks.iter().map(encode).collect()
 }
 

@@ -264,3 +264,29 @@ fn the_feed_gives_each_call_with_its_place_in_the_envelope() {
     assert_eq!((envelope.id, envelope.index), (calls[0].envelope().unwrap().id(chain_id), 1));
     assert_eq!(envelope.payment_id.unwrap(), "x");
 }
+
+#[test]
+fn the_record_of_a_payment_id_is_pinned() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let calls = chain.enclose(Some("x"), &pay(&[1, 9999, 2]));
+    _ = [&calls[1..], &calls].map(|calls| offer(&mut chain, calls));
+    let (envelope, member) = (calls[0].envelope().unwrap(), member().public());
+    let (id, digest, key) =
+        (envelope.id(chain.state.chain_id()), envelope.digest(), stepwise_types::payment_key(&member, "x"));
+    let Outcome::Failed(error) = chain.history[0].1[0].outcome.clone() else { panic!("it lacks the money") };
+    let runs = vec![(1u64, id, vec![0b110u8], vec![(1u16, error)]), (2, id, vec![1], vec![])];
+    let records = chain.state.tree().items(stepwise_state::Range::System, b"payment-").map(Result::unwrap);
+    assert_eq!(
+        Vec::from_iter(
+            records.take_while(|it| it.0.starts_with(b"payment-")).map(|(key, value)| (key, value.to_vec()))
+        ),
+        [
+            (
+                [b"payment-id/", &key.0[..]].concat(),
+                encode(&(digest, envelope.nonce(), 3u16, 2u64, 6000u64, runs))
+            ),
+            ([b"payment-queue/", &2u64.to_be_bytes()[..], &key.0].concat(), encode(&6000u64)),
+        ]
+    );
+    assert_eq!(key, stepwise_types::Hash::of(&[b"stepwise-payment-id-v1", &member.0[..], b"x"].concat()));
+}
