@@ -102,8 +102,9 @@ impl Cluster {
         }
         let lost = self.lost.clone();
         hooks::rewrite_sent(&mut links.transactions, move |message| {
+            let Some(lost) = lost.lock().clone() else { return message };
             let mut batch: Vec<(Height, Transaction)> = borsh::from_slice(&message).unwrap();
-            batch.retain(|(_, transaction)| Some(transaction) != lost.lock().as_ref());
+            batch.retain(|(_, transaction)| *transaction != lost);
             encode(&batch).into()
         });
         if site.settings.hears_no_assurance {

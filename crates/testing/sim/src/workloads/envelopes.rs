@@ -28,7 +28,7 @@ pub async fn run(world: &World) {
             (0, Some(file)) => file,
             (1, Some(file)) => {
                 let Transaction { expires, nonce, .. } = file.sent[0];
-                let starts = Some(world.latest().height().min(expires));
+                let starts = Some(world.latest().height().clamp(1, expires));
                 file.signed(world, Transaction { starts, expires, nonce, ..file.sent[0].clone() })
             }
             (2 | 3, Some(file)) => file.signed_anew(world),
@@ -56,7 +56,7 @@ fn draw(world: &World, payment_id: Option<String>) -> File {
 impl File {
     fn signed_anew(&self, world: &World) -> Self {
         let blocks: Height = world.pick(&[1, 2, 10, 60, 5000]);
-        let starts = (blocks > 60 || world.one_in(4)).then(|| world.latest().height());
+        let starts = (blocks > 60 || world.one_in(4)).then(|| world.latest().height().max(1));
         self.signed(world, Transaction { starts, ..world.sign(self.account, self.calls[0].clone(), blocks) })
     }
 

@@ -109,6 +109,32 @@ fn a_transaction_that_is_lost_repeated_or_denied() {
 }
 
 #[test]
+fn a_file_that_is_paid_twice_or_forgotten() {
+    let (cast, workloads) = (vec![Character::Steady; 4], vec![Workload::Envelopes, Workload::Blocks(30)]);
+    let record =
+        simulate(Scenario { founders: 4, cast, workloads, faults: Vec::new(), ..Scenario::disasters(0) });
+    let ran = Vec::from_iter(record.chain.iter().flat_map(|entry| entry.receipts.iter().map(|it| it.id)));
+    let has_run = |key| ran.iter().any(|id| record.enclosed[id].payment_key() == Some(key));
+    let mut barred = record
+        .enclosed
+        .iter()
+        .filter(|(id, call)| call.payment_key().is_some_and(has_run) && !ran.contains(id));
+    let (id, call) = barred.next().unwrap();
+    catches_in(&record, "envelopes", |record| {
+        let Final { block, receipts, .. } = busy_block(record);
+        block.body.transactions.push(call.clone());
+        receipts.list.push(stepwise_types::Receipt { id: *id, ..receipts[0].clone() });
+    });
+    catches_in(&record, "envelopes", |record| record.chain.last_mut().unwrap().state = record.first.clone());
+    catches_in(&record, "once", |record| {
+        let is_repeat = |said: &Said| matches!(said, Said::Status(id, TransactionStatus::Succeeded { .. }) if !ran.contains(id));
+        let answer = answer(record, is_repeat);
+        let Said::Status(id, _) = answer.said else { unreachable!() };
+        answer.said = Said::Status(id, TransactionStatus::Expired);
+    });
+}
+
+#[test]
 fn postings_that_are_missing_or_wrong() {
     catches("postings", |record| busy_block(record).receipts.postings.0.clear());
     for is_dropped in [true, false] {
