@@ -58,7 +58,7 @@ pub fn check(record: &Record) -> Result<()> {
             }
             _ => false,
         };
-        ensure!(is_right, "the chain has {truth:?}, against {answer:?}");
+        ensure!(is_right, "the chain has {truth:?}, against {answer:?}, for {enclosed:?}");
     }
     Ok(())
 }

@@ -52,6 +52,14 @@ pub async fn replay_long_lived(world: &World) {
 pub(super) fn hear_ending(world: &World, site: usize, transaction: &Transaction) -> Option<()> {
     let state = world.endpoints[site].node()?.serving().ok()?;
     let ending = state.ending_of(transaction).ok()??;
+    // The API goes on to search the blocks for a copy with no start, of which the state knows nothing.
+    let identity = transaction.identity(state.chain_id());
+    if ending.height.is_none()
+        && transaction.payment_key().is_none()
+        && world.record.lock().enclosed.contains_key(&identity)
+    {
+        return None;
+    }
     let status = match (ending.height, ending.coded_error.or(ending.error)) {
         (Some(height), None) => TransactionStatus::Succeeded { height },
         (Some(height), Some(error)) => TransactionStatus::Failed { height, error },
