@@ -121,6 +121,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [honest-weight.md](decisions/honest-weight.md) | One honest weight, and a capacity that operators choose (open in part) |
 | [reservations.md](decisions/reservations.md) | Make a 202 a reservation in a block of known weight |
 | [convert-once.md](decisions/convert-once.md) | End a chunk at a key, and the design of a saved second tree |
+| [saved-staging.md](decisions/saved-staging.md) | Convert from the upload on, keep that work level, and save it |
 | [reading-ahead-in-a-fold.md](decisions/reading-ahead-in-a-fold.md) | Keep a fold's payments off the disk inside their block |
 | [cheap-trial.md](decisions/cheap-trial.md) | Convert in runs in the trial, and check the stored bytes |
 | [own-ledger.md](decisions/own-ledger.md) | Start a chain on one's own rules, and check each imported record by exporting it again |
@@ -290,14 +291,14 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [lightened-step.md](bugs/budget/lightened-step.md) | A step that counts as staged can convert in its block (open) |
 | [long-absence.md](bugs/budget/long-absence.md) | A validator that was away for over 32 blocks replayed them over its budget |
 | [long-lived-ids-slow-every-later-block.md](bugs/budget/long-lived-ids-slow-every-later-block.md) | Long-lived ids slowed every later block (K135) |
-| [lost-staging.md](bugs/budget/lost-staging.md) | A restart loses staged work, and the next blocks pass the budget (not fixed, but no longer counted) |
+| [lost-staging.md](bugs/budget/lost-staging.md) | A validator that lacks staged work passes the budget (open; a restart no longer loses it) |
 | [lying-leader.md](bugs/budget/lying-leader.md) | A lying leader forced overruns in its turns (open in part) |
 | [many-return.md](bugs/budget/many-return.md) | Validators exceed the budget while hundreds of others reconnect |
 | [merge-under-a-low-ceiling.md](bugs/budget/merge-under-a-low-ceiling.md) | Under a low ceiling, the merge of a new index was not staged |
 | [needless-wait-for-staging.md](bugs/budget/needless-wait-for-staging.md) | A returning validator waited for staging in a block that it could have swept |
 | [new-holds-starve-the-sweep.md](bugs/budget/new-holds-starve-the-sweep.md) | New holds keep a migration with a low ceiling from ending |
 | [newcomer-in-a-migration.md](bugs/budget/newcomer-in-a-migration.md) | A slow newcomer waits for staging before it has a seat (open) |
-| [own-commit-spoils-staging.md](bugs/budget/own-commit-spoils-staging.md) | A node's own commit can cost it all that it has staged (open) |
+| [own-commit-spoils-staging.md](bugs/budget/own-commit-spoils-staging.md) | A node's own commit can cost it all that it has staged |
 | [pace-under-churn.md](bugs/budget/pace-under-churn.md) | Constant restarts slow the sweep and payments more than they should |
 | [payday-backlog.md](bugs/budget/payday-backlog.md) | A backlog never drains beside a slow validator (open) |
 | [replay-after-sample.md](bugs/budget/replay-after-sample.md) | A returning validator passes its budget in the block after it has timed a download (open) |

@@ -24,3 +24,8 @@ It must then convert those steps, in the block or while the block waits. No mess
 ## Since blocks are sized for those who are present
 
 **This was not fixed.** The wait is as long as before. It [counts as catching up](../../decisions/pace-for-those-present.md) now, and one test demands that deadline instead. The tests above count the wait, and still fail.
+
+## Since staged work is saved
+
+[The index is on disk now](../../decisions/saved-staging.md), and a damaged file costs only the stretches in it. The tests of a restart and of damage pass.
+What remains is a validator that never did the work, or lost all of it: after a state sync, or an absence that began before it had converted everything. The argument above still holds for those.

@@ -1,4 +1,4 @@
-# A node's own commit can cost it all that it has staged (open)
+# A node's own commit can cost it all that it has staged
 
 **Found by** seed 8000062 of `features`. A validator with a sound disk logged that a file "was changed after it was staged". It lost 27 steps, and waited 912 ms with a budget of 333.
 
@@ -11,4 +11,6 @@ No data is lost: a commit that takes up such patches writes their pages again. `
 | Let the check pass | The commit would then copy those pages inside its budget, at a cost that nobody has measured on a large ledger |
 | Drop only that piece | The stager would have to ask whether the store still has the file, and a commit under way can overtake the answer |
 
-**Test.** `known_issue_a_stores_own_commit_spoils_nothing_that_is_staged`.
+**Fix.** Neither was needed once work was [saved](../../decisions/saved-staging.md). The stager holds the commit that it converts, and a held commit's files keep their names. So the pin is never too late, and the next commit takes the file back without a copy.
+
+**Test.** `a_stores_own_commit_spoils_nothing_that_is_staged`.

@@ -48,6 +48,7 @@ pub use proof::Proof;
 pub use store::{
     Store,
     cache::prefetch,
+    saved::{Base, SAVED_NAME, Saved, SavedExcerpt},
     scratch::{Predictor, Scratch, Writing},
     space::TOLERATED_PERCENT,
     spool::{Beside, Seal, Spool},

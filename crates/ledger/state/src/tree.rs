@@ -138,6 +138,12 @@ impl Tree {
         Ok(subtree.map(|link| link.summary.totals).unwrap_or_default())
     }
 
+    /// A hash of the items whose keys start with `prefix`, if there are any, without a scan.
+    pub fn root_under(&self, range: Range, prefix: &[u8]) -> Result<Option<Hash>> {
+        let subtree = self.trie(range).subtree(self.top(range), &Prefix::of_bytes(prefix))?;
+        Ok(subtree.map(|link| link.summary.hash))
+    }
+
     /// The size of the items from the key `from` on. It reads one page.
     pub fn totals_from(&self, range: Range, from: &[u8]) -> Result<Totals> {
         let (mut walk, mut totals) = (self.walk(range, from), Totals::default());

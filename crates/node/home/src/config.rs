@@ -49,6 +49,9 @@ pub struct Config {
     pub history_archive: Option<String>,
     /// The most disk that finalized blocks take, in GiB.
     pub history_gib: u64,
+    /// The most disk for what is converted before an upgrade's height, in GiB. By default it is half of what the migration leaves free.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub staging_gib: Option<u64>,
     /// The threads that execute blocks. Zero means one for each core.
     pub threads: usize,
     /// The requests of each kind that one address may make in a second, if not [`Config::REQUESTS_PER_SECOND`].
@@ -106,6 +109,7 @@ impl Default for Config {
             statements: false,
             history_archive: None,
             history_gib: Retention::default().max_bytes >> 30,
+            staging_gib: None,
             threads: 0,
             requests_per_second: None,
             log_json: None,

@@ -221,6 +221,7 @@ impl Home {
                 },
                 snapshots,
                 history_archive: objects.transpose().map_err(at(&self.dir))?.map(HistoryArchive::new),
+                staging_bytes: self.config.staging_gib.map(|gib| gib.saturating_mul(1 << 30)),
             },
         })
     }

@@ -216,6 +216,8 @@ pub struct Health {
     pub disk_bytes: u64,
     /// The room left on its disk.
     pub free_bytes: u64,
+    /// What it has converted ahead of the sweep.
+    pub staging: Option<stepwise_types::api::StagedWork>,
     /// The blocks that its archive of the history has yet to get, if it has one.
     pub unarchived_blocks: Option<u64>,
     /// The older blocks that are missing from that archive.

@@ -111,6 +111,8 @@ impl Node {
     pub fn health(&self) -> Health {
         let Parts { env, chain, life, voting, laggards, pool, work, .. } = &*self.0;
         let (pool, unavailable, (status, state)) = (pool.gauges(), life.serving().err(), life.snapshot());
+        let stager = self.0.jobs.producer(|producer| producer.stager());
+        let staging = stager.zip(state.as_ref()).and_then(|(stager, state)| stager.report(state));
         Health {
             vouch_refusal: match &unavailable {
                 Some(disputed @ Unavailable::Disputed) => Some(disputed.to_string()),
@@ -134,6 +136,7 @@ impl Node {
             pool: pool.status(),
             disk_bytes: chain.data().map_or(0, Data::disk_bytes),
             free_bytes: env.free_bytes(),
+            staging,
             carries: work.carries(),
             unarchived_blocks: chain.data().and_then(Data::unarchived_blocks),
             archive_gap_blocks: chain.data().and_then(Data::archive_gap_blocks),

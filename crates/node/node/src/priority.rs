@@ -54,10 +54,14 @@ pub(crate) fn in_background<T: Send>(work: impl FnOnce() -> T + Send) -> T {
 /// Runs `work` on a pool of threads that give way to blocks, and gives the processor time that they took.
 ///
 /// They are as low as the API's, and no lower. At idle priority a flood of reads or another process would starve them.
+/// A panic ends only the work: every validator would meet it, in code that may never be enacted.
 pub(crate) fn on_staging_threads(work: impl FnOnce() + Send) -> Duration {
     static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
         let builder = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
-        let builder = builder.thread_name(|_| "staging".to_owned()).start_handler(|_| give_way_to_blocks());
+        let builder = builder.thread_name(|_| "staging".to_owned()).start_handler(|_| {
+            give_way_to_blocks();
+            panics::mark_helper();
+        });
         builder.build().expect("cannot start the threads for staging")
     });
     if is_simulating() {
@@ -72,7 +76,8 @@ pub(crate) fn on_staging_threads(work: impl FnOnce() + Send) -> Duration {
     };
     POOL.install(|| {
         let before = spent();
-        work();
+        // The work has noted that it did not end.
+        let _ = panics::contain(work);
         spent() - before
     })
 }

@@ -156,6 +156,7 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
         memory_room_bytes: None,
         disk_bytes: health.disk_bytes,
         free_bytes: health.free_bytes,
+        staging: health.staging,
         unarchived_blocks: health.unarchived_blocks,
         archive_gap_blocks: health.archive_gap_blocks,
     };

@@ -125,7 +125,7 @@ impl Ahead {
         let staged = self.stager.staged(parent).steps;
         let is_over = self.moves.len() > 1 && time(&self.moves) > sweep_fuse(parent.params());
         let ready = if splices { staged } else { self.draft.steps().saturating_sub(is_over.into()) };
-        let reach = splices.then(|| self.stager.reach(parent).unwrap_or_default());
+        let reach = splices.then(|| self.stager.saved_reach(parent).unwrap_or_default());
         Ok(Outcome::Prepared(self, Prepared { ready, staged, reach }))
     }
 
@@ -185,6 +185,11 @@ impl Ahead {
         }
         self.drop_spoiled(machine);
         self.advance(machine, |draft| draft.follow(block, unstaged == Unstaged::Waits))
+    }
+
+    /// Whether the stager must work first, in a replay of the blocks before H.
+    pub fn owes_levelling(&self) -> bool {
+        self.stager.owes_levelling(self.draft.parent())
     }
 
     /// What a block with so many `steps` is charged.

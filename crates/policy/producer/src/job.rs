@@ -180,7 +180,8 @@ impl Ahead {
         machine: &dyn Machine,
     ) -> Result<Outcome, Fault> {
         // If the draft ran them itself, their time would count as that of the calls.
-        if !self.follow(block, unstaged, machine)? {
+        let owes_levelling = is_final && unstaged == Unstaged::Waits && self.owes_levelling();
+        if owes_levelling || !self.follow(block, unstaged, machine)? {
             return Ok(Outcome::Waits(self));
         }
         let result = match self.execute(block, machine) {

@@ -16,8 +16,8 @@ pub struct Staging {
     pub stager: Stager,
     activity: Activity,
     was_migrating: bool,
-    /// Whether the stager prepares for a fold. It holds a state for that, which it must let go if the fold is cancelled.
-    has_census: bool,
+    /// Whether the stager prepares for a pending upgrade. It must let go of what it holds if that is cancelled.
+    is_preparing: bool,
     /// When it first failed, since the last commit at which it was sound.
     failed_at: Option<Duration>,
     /// Whether its last piece failed.
@@ -63,11 +63,12 @@ pub(crate) struct Piece {
 
 impl Staging {
     pub fn new(stager: Stager, state: &State) -> Self {
+        let is_preparing = state.has_early_staging() || stager.holds_work();
         Self {
             stager,
-            activity: if is_migrating(state) { Activity::Working } else { Activity::Resting },
+            activity: if is_migrating(state) || is_preparing { Activity::Working } else { Activity::Resting },
             was_migrating: is_migrating(state),
-            has_census: false,
+            is_preparing,
             failed_at: None,
             has_just_failed: false,
             rate: Rate::default(),
@@ -99,7 +100,7 @@ impl Staging {
 
     /// Takes in a piece, and gives what follows from its fault if it had one.
     ///
-    /// A disk that fails again halts the node, as in a commit. Any other fault may be a bug, which would halt every node.
+    /// A disk that fails again halts the node, as in a commit, once blocks need the work. Any other fault may be a bug, which would halt every node.
     pub fn finish(
         &mut self,
         piece: Piece,
@@ -122,9 +123,11 @@ impl Staging {
             } else {
                 Activity::Resting
             };
-            return piece.worked.err().map(|fault| match fault.is_of_disk() && (had_failed || !retries) {
-                true => Output::Fault(fault),
-                false => Output::StagingFailed(fault),
+            return piece.worked.err().map(|fault| {
+                match fault.is_of_disk() && self.was_migrating && (had_failed || !retries) {
+                    true => Output::Fault(fault),
+                    false => Output::StagingFailed(fault),
+                }
             });
         };
         self.activity = Activity::Working;
@@ -136,14 +139,15 @@ impl Staging {
     pub fn committed(&mut self, state: &State) -> Duration {
         // After the last block of a migration, the stager has its files to free.
         let was_migrating = mem::replace(&mut self.was_migrating, is_migrating(state));
-        let had_census = mem::replace(&mut self.has_census, state.needs_census());
-        self.activity = if was_migrating || self.was_migrating || had_census || self.has_census {
+        let was_preparing =
+            mem::replace(&mut self.is_preparing, state.needs_census() || state.has_early_staging());
+        self.activity = if was_migrating || self.was_migrating || was_preparing || self.is_preparing {
             Activity::Working
         } else {
             Activity::Resting
         };
         self.failed_at.take_if(|_| !self.has_just_failed);
-        if !self.was_migrating {
+        if !self.was_migrating && !state.has_early_staging() {
             self.rate = Rate::default();
         }
         mem::take(&mut self.spent)
@@ -160,7 +164,7 @@ pub(crate) fn stage(state: &State, stager: &Stager, aim: Aim, machine: &dyn Mach
     stager.set_awaited(aim.is_awaited);
     stager.set_owed(aim.owed);
     stager.set_piece_steps(aim.rate / LEAST_PIECES);
-    let (mut worked, mut steps) = (Ok(Worked::Idle), 0);
+    let (mut worked, mut steps) = (Err(Fault::Inconsistent("staging met a bug".to_owned())), 0);
     let (processor, wall) = timed(machine, || {
         machine.in_background(&mut |give_way| {
             worked = stager.work(state, give_way);

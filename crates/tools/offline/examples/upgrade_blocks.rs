@@ -65,6 +65,9 @@ struct Options {
     /// The protocol from H on. With an older one, headers can be compared with those of its release.
     #[arg(long, env = "PROTOCOL", default_value_t = Protocol::newest().version)]
     protocol: u32,
+    /// The blocks between the upload and H. With any, the stager is a node's, which starts at the upload and saves.
+    #[arg(long, default_value_t = 0)]
+    notice: u64,
     /// Make the upgrade provisional.
     #[arg(long)]
     provisional: bool,
@@ -100,6 +103,11 @@ fn main() -> Result<()> {
     snapshot.store().copy_to(disk.clone())?;
     let store = Store::open(disk.clone())?;
     let mut state = snapshot.state_in(&store, snapshot.genesis())?;
+    // As a node does when it starts.
+    let mut unloaded = Some(Vec::new()).filter(|_| !options.cold);
+    while let Some(from) = unloaded {
+        unloaded = state.tree().load_headers(&from)?;
+    }
     let traffic = Traffic::over(snapshot.state(), 0, SAMPLE_ACCOUNTS, Box::new(|_| true))?;
     let mut traffic = traffic.ok_or("the snapshot has no accounts")?;
     let named = |name: &'static str| {
@@ -109,7 +117,10 @@ fn main() -> Result<()> {
             .build()
     };
     let (pool, steps) = (named("block")?, named("steps")?);
-    let stager = Stager::new(store.clone());
+    let stager = match options.notice {
+        0 => Stager::new(store.clone()),
+        _ => Stager::keeping(store.clone(), &state, None),
+    };
     let mut bench = Bench { options, store, stager, steps, tail: Duration::ZERO, spent: [0.0; 3] };
 
     println!(
@@ -125,6 +136,7 @@ fn main() -> Result<()> {
                 params.protocol = Protocol::numbered(bench.options.protocol).ok_or("no such protocol")?;
                 let mode = governance::Mode::forward(bench.options.provisional);
                 state = state.rehearsal_as(&fs::read(code)?, mode, Ceiling::default(), params)??;
+                state = state.with_notice(bench.options.notice);
                 state.compile_ahead()?;
                 let warm = [bench.store.branch_files(), bench.store.header_files()?].concat();
                 for name in disk.list()?.iter().filter(|name| *cold || *cold_entries && !warm.contains(name))
@@ -145,14 +157,17 @@ fn main() -> Result<()> {
             let calls = runnable_calls(&state, &mut traffic, *calls)?;
             state = pool.install(|| bench.slot(&state, steps, calls))?;
             blocks += 1;
-            if block >= BLOCKS_BEFORE && state.system().open_migration().is_none() {
+            if block >= BLOCKS_BEFORE
+                && state.system().open_migration().is_none()
+                && state.system().pending.is_none()
+            {
                 break;
             }
         }
         let [stager, steps, rest] =
             bench.spent.map(|seconds| seconds * 1e9 / state.header().migration.done() as f64);
         println!(
-            "{blocks} blocks from H. Core-ns an item: stager {stager:.0}, steps {steps:.0}, calls and commits {rest:.0}"
+            "{blocks} blocks from the upload. Core-ns an item: stager {stager:.0}, steps {steps:.0}, calls and commits {rest:.0}"
         );
     }
     println!("peak memory {} MB", counter("status", "VmHWM:")? / 1000);

@@ -208,7 +208,11 @@ impl Chain {
         let snapshots = Some(ledger.root.path().join("archive"));
         let history_archive = Some(stepwise_fixtures::objects::MemObjects::archive(&Default::default()));
         let retention = Retention { max_bytes: 1, min_blocks: 2 };
-        Self::on(ledger, Options { retention, snapshots, history_archive }, params(BLOCK_TIME))
+        Self::on(
+            ledger,
+            Options { retention, snapshots, history_archive, ..Options::default() },
+            params(BLOCK_TIME),
+        )
     }
 
     /// With a large account, after the whole migration to v2.

@@ -160,6 +160,13 @@ impl State {
         state
     }
 
+    /// A [rehearsal's](Self::rehearsal) state, with so many blocks before the one that enacts the code.
+    pub fn with_notice(&self, blocks: u64) -> Self {
+        let mut state = self.clone();
+        Arc::make_mut(&mut state.system).pending.iter_mut().for_each(|it| it.upgrade.height += blocks);
+        state
+    }
+
     /// An upgrade that nothing keeps from its height.
     fn pending(&self, upgrade: Upgrade, converts_from: Option<Layout>) -> Pending {
         let (sequence, deadline) = (self.system.ballots.sequence, self.height());

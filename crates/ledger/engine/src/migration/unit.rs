@@ -10,6 +10,7 @@ use crate::{
     registers::{CellList, Cells, Entering},
     weight,
 };
+use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
     ops::{Add, Range as Span, Sub},
     sync::Arc,
@@ -50,7 +51,7 @@ pub(crate) struct Units<'a> {
 }
 
 /// Sums over units.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Sums {
     pub weight: u64,
     pub visited: u64,
@@ -76,7 +77,7 @@ pub(crate) struct Pass {
 }
 
 /// A unit that a pass left in the old layout.
-#[derive(Clone)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Left {
     pub key: Vec<u8>,
     pub why: Unfolded,
@@ -223,7 +224,7 @@ impl<'a> Units<'a> {
             if sums.leave(limit).is_spent() || extent.until.is_some_and(|until| key >= until) {
                 next = Some(key.to_vec());
             } else {
-                let (own, note) = worker.visit(key, value)?;
+                let (own, note) = worker.visit(key, value, &mut Vec::new())?;
                 sums = sums + own;
                 note.iter().filter_map(Note::cells).for_each(|own| cells.add(own));
             }
@@ -246,9 +247,14 @@ impl<'a> Units<'a> {
 }
 
 impl Worker<'_> {
-    /// What one unit adds to a pass.
-    pub fn visit(&mut self, key: &[u8], value: &[u8]) -> Result<(Sums, Option<Note>), Fault> {
-        let (weight, verdict) = self.item(key, value, &mut Vec::new())?;
+    /// What one unit adds to a pass. If its item is replaced, the new value goes to `out`.
+    pub fn visit(
+        &mut self,
+        key: &[u8],
+        value: &[u8],
+        out: &mut Vec<u8>,
+    ) -> Result<(Sums, Option<Note>), Fault> {
+        let (weight, verdict) = self.item(key, value, out)?;
         let (replaced, note) = match verdict {
             Verdict::Keep => (0, None),
             Verdict::Replace => (1, None),

@@ -38,7 +38,7 @@ pub fn decode_amount(bytes: &[u8]) -> Amount {
 }
 
 /// Additions to cells, in any order. Each is a key and a stored amount, both after a byte of length.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct CellList(pub(crate) Vec<u8>);
 
 impl CellList {

@@ -1,6 +1,7 @@
 //! Cells in key order, packed, and how several such lists are merged.
 
 use super::{CellList, Cells, cells::shared_bytes, decode_amount, encode_amount};
+use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
     cmp::Ordering,
     collections::{BinaryHeap, binary_heap::PeekMut},
@@ -14,7 +15,7 @@ const SHORT: usize = 32;
 
 /// Cells in key order. Each is how many bytes its key shares with the one before, and then the rest of the key and the
 /// amount, both after a byte of length.
-#[derive(Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Packed {
     pub bytes: Vec<u8>,
     last: Vec<u8>,
@@ -73,6 +74,7 @@ impl<'a> Unpacker<'a> {
 }
 
 /// Packed cells, each with a tag.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tagged {
     cells: Packed,
     tags: Vec<u32>,

@@ -1,11 +1,14 @@
 //! Staged work is a cache: any of it, none, or a damaged one gives the same header.
 
+mod early;
+mod saved;
+
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use std::sync::Arc;
 use stepwise_engine::{Draft, Proposal, Staged, Stager, State, Worked, item::account_key};
 use stepwise_fixtures::ledger::*;
-use stepwise_state::{Disk, Store};
+use stepwise_state::{Disk, SAVED_NAME, Store};
 use stepwise_types::{
     Outcome, Params, Phase, Position, Protocol, Transaction,
     governance::{Action, Ceiling, Message},
@@ -46,17 +49,27 @@ enum Event {
 impl Follower {
     /// At H-1. A step passes about 60 small items under `scale` 1.
     fn before(runtime: &str, accounts: &[Account], scale: u64, protocol: Protocol) -> Self {
-        let (step_weight, block_weight) = (50_000 * scale, 10_000_000 * scale);
-        let params = Params { step_weight, block_weight, protocol, ..*Chain::new(&[]).state.params() };
-        let mut chain = Chain::with_params(accounts, params);
-        if runtime.contains("v3") {
-            chain.prepare("marrow-v2");
-            chain.sweep();
-        }
+        let mut chain = Self::chain_for(runtime, accounts, scale, protocol);
         chain.prepare(runtime);
         let before_h = chain.state.clone();
         chain.restart();
         Self { stager: Stager::new(chain.store.clone()), chain, before_h }
+    }
+
+    /// On the layout that `runtime` converts.
+    fn chain_for(runtime: &str, accounts: &[Account], scale: u64, protocol: Protocol) -> Chain {
+        let (step_weight, block_weight) = (50_000 * scale, 10_000_000 * scale);
+        let params = Params { step_weight, block_weight, protocol, ..*Chain::new(&[]).state.params() };
+        let mut chain = Chain::with_params(accounts, params);
+        if runtime.contains("v3") || runtime.contains("v4") {
+            chain.prepare("marrow-v2");
+            chain.sweep();
+        }
+        if runtime.contains("v4") {
+            chain.prepare("marrow-v3");
+            chain.sweep();
+        }
+        chain
     }
 
     fn stage(&self, state: &State, pieces: usize) {
@@ -105,9 +118,12 @@ impl Follower {
 
     fn unused_files(&self) -> Vec<String> {
         let copy = self.chain.disk.copy();
+        // Otherwise the store would keep what is saved.
+        let _ = copy.remove(SAVED_NAME);
         drop(Store::open(Arc::new(copy.clone())).unwrap());
         let used = copy.list().unwrap();
-        self.chain.disk.list().unwrap().into_iter().filter(|name| !used.contains(name)).collect()
+        let is_unused = |name: &String| !used.contains(name) && name != "manifest.latest";
+        self.chain.disk.list().unwrap().into_iter().filter(is_unused).collect()
     }
 
     fn damage(&self, which: usize, how: u8) {

@@ -7,10 +7,11 @@
 use super::{Store, manifest::Manifest, open_segments, record::Location, segment};
 use crate::{Disk, DiskFile, Fault, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
+use crc32fast::Hasher;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io, mem,
-    sync::Arc,
+    sync::{Arc, Weak},
 };
 use stepwise_types::{Hash, encode};
 
@@ -41,6 +42,8 @@ pub struct Unsynced {
     saved: Vec<(Hash, BTreeSet<u32>)>,
     /// The segments that only those commits use, with their sizes.
     unused: BTreeMap<u32, u32>,
+    /// The segments of each [`Base`](super::saved::Base). They stay until nothing holds it.
+    held: Vec<Weak<BTreeSet<u32>>>,
     /// The segments among `written` that a spool has filled, and whether they must stay out of memory.
     staged: BTreeMap<u32, bool>,
     latest: Option<Arc<dyn DiskFile>>,
@@ -99,13 +102,57 @@ impl Unsynced {
     }
 
     /// The runs that lie within a commit.
-    fn runs_of<'a>(&'a self, manifest: &'a Manifest) -> impl Iterator<Item = Run> + 'a {
+    pub fn runs_of<'a>(&'a self, manifest: &'a Manifest) -> impl Iterator<Item = Run> + 'a {
         self.written.values().flat_map(|(_, runs)| runs).copied().filter(|run| is_within(run, manifest))
     }
 
-    /// Gives the unused segments that no durable manifest names.
+    /// A segment's runs, with short neighbours joined.
+    pub fn long_runs(&self, number: u32) -> Vec<Run> {
+        let mut runs = self.written.get(&number).map(|(_, runs)| runs.clone()).unwrap_or_default();
+        runs.sort_by_key(|(at, _)| at.offset);
+        runs.dedup_by(|(next, next_sum), (at, sum)| {
+            let joins = at.offset + at.size == next.offset && at.size + next.size <= segment::RUN_BYTES;
+            if joins {
+                let mut hasher = Hasher::new_with_initial(*sum);
+                hasher.combine(&Hasher::new_with_initial_len(*next_sum, next.size.into()));
+                (at.size, *sum) = (at.size + next.size, hasher.finalize());
+            }
+            joins
+        });
+        runs
+    }
+
+    /// Keeps these segments for as long as anything else has the list.
+    pub fn hold(&mut self, segments: &Arc<BTreeSet<u32>>) {
+        self.held.retain(|it| it.strong_count() > 0);
+        self.held.push(Arc::downgrade(segments));
+    }
+
+    /// Notes a segment that no commit uses.
+    pub fn note_unused(&mut self, number: u32, size: u32) {
+        self.unused.insert(number, size);
+    }
+
+    /// Takes a segment off that list, and gives its size.
+    pub fn take_unused(&mut self, number: u32) -> Option<u32> {
+        self.unused.remove(&number)
+    }
+
+    fn held(&self) -> Vec<Arc<BTreeSet<u32>>> {
+        self.held.iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// The size of the unused segments that are held, or of the others.
+    fn unused_bytes(&self, are_held: bool) -> u64 {
+        let held = self.held();
+        let counts = |(number, _): &(&u32, _)| held.iter().any(|it| it.contains(number)) == are_held;
+        self.unused.iter().filter(counts).map(|(_, size)| u64::from(*size)).sum()
+    }
+
+    /// Gives the unused segments that no durable manifest names, and that nothing holds.
     fn take_removable(&mut self) -> Vec<u32> {
-        let named = self.saved.iter().map(|(_, named)| named);
+        let held = self.held();
+        let named = self.saved.iter().map(|(_, named)| named).chain(held.iter().map(Arc::as_ref));
         let is_free = |number: &u32, _: &mut u32| named.clone().all(|named| !named.contains(number));
         self.unused.extract_if(.., is_free).map(|(number, _)| number).collect()
     }
@@ -141,7 +188,12 @@ impl Store {
 
     /// The size of the segments that the next checkpoint removes.
     pub fn reclaimable_bytes(&self) -> u64 {
-        self.shared.unsynced.lock().unused.values().copied().map(u64::from).sum()
+        self.shared.unsynced.lock().unused_bytes(false)
+    }
+
+    /// The size of the segments that stay only because a [`Base`](super::saved::Base) holds them.
+    pub fn held_bytes(&self) -> u64 {
+        self.shared.unsynced.lock().unused_bytes(true)
     }
 
     fn save_newest(&self, disk: &dyn Disk) -> Result<()> {

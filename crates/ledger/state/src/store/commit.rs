@@ -60,7 +60,8 @@ pub(super) struct Placed {
 impl Store {
     /// The steps of [`Store::commit`]. After a failure `segments` no longer matches the disk.
     pub(super) fn write_commit(&self, segments: &mut Segments, tree: &Tree, note: &[u8]) -> Result<()> {
-        let pinned = self.shared.spooled.offer_to(segments);
+        let pinned =
+            self.shared.spooled.offer_to(segments, |number| self.shared.unsynced.lock().take_unused(number));
         let written = self.count_stored_records(segments, tree, &pinned)?;
         // A build has no checksums, so it cannot be left to a checkpoint.
         segments.sync(&*self.shared.disk)?;

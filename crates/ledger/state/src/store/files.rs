@@ -75,6 +75,11 @@ impl Files {
         self.0.is_past.load(Relaxed)
     }
 
+    /// The numbers of the segments.
+    pub fn numbers(&self) -> impl Iterator<Item = u32> {
+        self.0.segments.iter().map(|(number, _)| *number)
+    }
+
     /// Whether both are handles of one commit.
     pub fn is_same_commit(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)

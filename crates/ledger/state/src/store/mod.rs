@@ -13,6 +13,7 @@ pub mod recent;
 pub mod record;
 pub mod rehash;
 mod room;
+pub mod saved;
 pub mod scratch;
 pub mod segment;
 pub mod space;
@@ -43,6 +44,7 @@ use checkpoint::{Unsynced, latest_manifest};
 use files::Files;
 use manifest::Manifest;
 use record::Location;
+use saved::{Found, Saved};
 use segment::{Segment, Segments};
 use space::Cleaning;
 use spool::Register;
@@ -68,6 +70,7 @@ struct Shared {
     spooled: Register,
     /// For each segment whose range is known, whether that is the headers'.
     has_headers: Mutex<BTreeMap<u32, bool>>,
+    saved: Mutex<Saved>,
     unsynced: Mutex<Unsynced>,
     /// Held throughout a checkpoint.
     checkpointing: Mutex<()>,
@@ -127,12 +130,15 @@ impl Store {
 
     fn recover(disk: Arc<dyn Disk>, lock: DiskLock) -> Result<Self> {
         let manifest = latest_manifest(&*disk, true)?;
-        let segments = open_segments(&*disk, &manifest, true)?;
+        let mut segments = open_segments(&*disk, &manifest, true)?;
+        let saved = Found::in_folder(&*disk, manifest.has_tiles, &mut segments)?;
         // A killed writer may have renamed this manifest without syncing the folder. It must be
         // durable before anyone relies on it, and before the older one's files are removed.
         disk.sync()?;
         for name in disk.list()? {
-            if segment::file_number(&name).is_some_and(|number| !manifest.segments.contains_key(&number)) {
+            if segment::file_number(&name)
+                .is_some_and(|it| !manifest.segments.contains_key(&it) && !saved.has(it))
+            {
                 disk.remove(&name)?;
             }
         }
@@ -141,7 +147,10 @@ impl Store {
                 segment.file.truncate(segment.usage.size.into())?;
             }
         }
-        Ok(Self::assemble(disk, manifest, segments, Some(lock)))
+        let store = Self::assemble(disk, manifest, segments, Some(lock));
+        store.shared.next_segment.fetch_max(saved.next_segment(), Relaxed);
+        store.resume(saved);
+        Ok(store)
     }
 
     fn assemble(disk: Arc<dyn Disk>, manifest: Manifest, segments: Segments, lock: Option<DiskLock>) -> Self {
@@ -165,6 +174,7 @@ impl Store {
             latest: RwLock::new(Commit { tree, manifest, files, spooled_bytes: 0 }),
             spooled: Register::default(),
             has_headers: Mutex::default(),
+            saved: Mutex::default(),
             lock,
         };
         Self { shared: Arc::new(shared) }
@@ -310,6 +320,7 @@ fn claim_new(disk: &dyn Disk) -> Result<DiskLock> {
             io::Error::new(io::ErrorKind::AlreadyExists, "the folder already holds a state store").into()
         );
     }
+    copy::remove(disk, saved::SAVED_NAME)?;
     Ok(lock)
 }
 

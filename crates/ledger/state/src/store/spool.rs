@@ -1,8 +1,8 @@
 //! Writing records ahead of the commit that may use them.
 //!
 //! A spool appends to segments of its own, beside the commits and without their lock. Such a segment enters
-//! the manifest with the first commit that uses a record of it. Until then a crash removes it like any other
-//! file that the manifest does not name. While anything outside the store holds it, it is *pinned*: the store
+//! the manifest with the first commit that uses a record of it. Until then a crash removes it, unless
+//! it was [saved](super::saved). While anything outside the store holds it, it is *pinned*: the store
 //! neither removes nor cleans it. So is a segment of the store's own whose pages a spooled record has patches for.
 
 use std::{
@@ -15,6 +15,7 @@ use std::{
     },
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use crc32fast::Hasher;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -54,13 +55,23 @@ struct Spooled {
     written: Mutex<Content>,
     /// Whether a check has found that something else changed or removed the file.
     was_changed: AtomicBool,
+    /// Keeps its name, if a commit that was under way when it was pinned gives it up.
+    _held: Arc<BTreeSet<u32>>,
 }
 
 /// The first bytes of a file.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Content {
     size: u32,
     checksum: u32,
+}
+
+/// What a spool has made of a segment, for a later process.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Written {
+    content: Content,
+    version: u64,
+    has_only_branches: bool,
 }
 
 /// Writes excerpts to a store's folder. Dropping it, and all that it wrote, frees what no commit has used.
@@ -115,6 +126,51 @@ impl Store {
         Ok(Beside { spool: self.spool()?, written, seal: Seal::default() })
     }
 
+    /// Pins a segment that an earlier process has borrowed, or has `written`.
+    pub(super) fn pin_saved(
+        &self,
+        number: u32,
+        file: &Arc<dyn DiskFile>,
+        size: u32,
+        written: Option<&Written>,
+    ) -> Seal {
+        let spooled =
+            self.pin(number, file.clone(), written.is_some_and(|it| it.has_only_branches), written.is_none());
+        spooled.synced.store(size, SeqCst);
+        if let Some(Written { content, .. }) = written {
+            *spooled.written.lock() = *content;
+            spooled.set_version(file.version().unwrap_or(SPOILED));
+        }
+        Seal(vec![spooled])
+    }
+
+    fn pin(
+        &self,
+        number: u32,
+        file: Arc<dyn DiskFile>,
+        has_only_branches: bool,
+        is_borrowed: bool,
+    ) -> Arc<Spooled> {
+        let (synced, version) =
+            (AtomicU32::new(0), AtomicU64::new(if is_borrowed { 0 } else { BEING_WRITTEN }));
+        let (written, was_changed) = Default::default();
+        let _held = Arc::new(BTreeSet::from([number]));
+        self.shared.unsynced.lock().hold(&_held);
+        let spooled = Arc::new(Spooled {
+            number,
+            file,
+            has_only_branches,
+            is_borrowed,
+            synced,
+            version,
+            written,
+            was_changed,
+            _held,
+        });
+        self.shared.spooled.sender.send(spooled.clone()).expect("the store has the receiver");
+        spooled
+    }
+
     /// Whether something else has changed or removed a staged file that may be in use. Damage that a fork meets
     /// then says nothing about the commits: if they have any, it shows again once the store is reopened.
     pub fn has_lost_staged_file(&self) -> bool {
@@ -143,8 +199,7 @@ impl Beside {
     /// Writes a descendant of [`Self::tree`], which frees its memory. The store can then commit it cheaply.
     pub fn write(&mut self, tree: &Tree) -> Result<()> {
         self.written.tree = tree.clone();
-        (_, self.seal) = self.spool.write(&self.written, self.store().live_bytes())?;
-        self.written.borrowed.extend(self.seal.0.iter().map(|it| (it.number, it.file.clone())));
+        (_, self.seal) = self.spool.write_after(&self.written, &self.seal, self.store().live_bytes())?;
         self.spool.sync()
     }
 }
@@ -155,6 +210,16 @@ impl Spool {
     ///
     /// After a failure of either, the spool must be dropped.
     pub fn write(&mut self, excerpt: &Excerpt, store_bytes: u64) -> Result<(u64, Seal)> {
+        self.write_after(excerpt, &Seal::default(), store_bytes)
+    }
+
+    /// The same for a later version of an excerpt that was written with the `earlier` seal.
+    pub fn write_after(
+        &mut self,
+        excerpt: &Excerpt,
+        earlier: &Seal,
+        store_bytes: u64,
+    ) -> Result<(u64, Seal)> {
         let (store, before) = (&self.store, self.open.size());
         let placed = store.place_new_records(&mut self.open, &excerpt.tree, segment::full_size(store_bytes));
         self.register();
@@ -189,10 +254,10 @@ impl Spool {
         }
         written?;
         self.bulk.extend(bulk.into_iter().map(|number| (number, self.open.all[&number].synced)));
-        seal.include(&Seal(
-            excerpt.borrowed.iter().map(|(&number, file)| self.borrow(number, file)).collect(),
-        ));
-        seal.0.sort_by_key(|spooled| spooled.number);
+        seal.include(earlier);
+        let missing = excerpt.borrowed.iter().filter(|(number, _)| seal.find(**number).is_err());
+        let borrowed = Seal(missing.map(|(&number, file)| self.borrow(number, file)).collect());
+        seal.include(&borrowed);
         let segments = seal.0.iter().map(|spooled| (spooled.number, spooled.file.clone())).collect();
         settle_all(plan, &Files::pinning(segments, Cache::off(), seal.clone()));
         Ok((self.open.size() - before, seal))
@@ -251,21 +316,8 @@ impl Spool {
         has_only_branches: bool,
         is_borrowed: bool,
     ) -> Arc<Spooled> {
-        let (synced, version) = (AtomicU32::new(0), AtomicU64::new(0));
-        let (written, was_changed) = Default::default();
-        let spooled = Arc::new(Spooled {
-            number,
-            file,
-            has_only_branches,
-            is_borrowed,
-            synced,
-            version,
-            written,
-            was_changed,
-        });
-        spooled.set_version(if is_borrowed { 0 } else { BEING_WRITTEN });
+        let spooled = self.store.pin(number, file, has_only_branches, is_borrowed);
         self.made.push(Arc::downgrade(&spooled));
-        self.store.shared.spooled.sender.send(spooled.clone()).expect("the store has the receiver");
         spooled
     }
 }
@@ -285,10 +337,49 @@ impl Seal {
     /// Adds the segments of another seal.
     pub fn include(&mut self, other: &Self) {
         for spooled in &other.0 {
-            if !self.0.iter().any(|own| own.number == spooled.number) {
-                self.0.push(spooled.clone());
+            if let Err(place) = self.find(spooled.number) {
+                self.0.insert(place, spooled.clone());
             }
         }
+    }
+
+    /// The size of those that a spool has made.
+    pub fn bytes(&self) -> u64 {
+        self.0.iter().filter(|it| !it.is_borrowed).map(|it| u64::from(it.synced.load(SeqCst))).sum()
+    }
+
+    pub(super) fn numbers(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().map(|spooled| spooled.number)
+    }
+
+    /// What a spool has made of one of them, unless that is borrowed.
+    pub(super) fn written(&self, number: u32) -> Option<Written> {
+        let spooled = self.find(number).ok().map(|place| &self.0[place]).filter(|it| !it.is_borrowed)?;
+        let (content, version) = (*spooled.written.lock(), spooled.version.load(SeqCst));
+        Some(Written { content, version, has_only_branches: spooled.has_only_branches })
+    }
+
+    /// [`Self::spoil`] for the chosen ones among those that a spool has made.
+    pub(super) fn spoil_spooled(&self, is_chosen: impl Fn(u32) -> bool) {
+        self.0
+            .iter()
+            .filter(|it| !it.is_borrowed && is_chosen(it.number))
+            .for_each(|it| it.set_version(SPOILED));
+    }
+
+    /// They are sorted.
+    fn find(&self, number: u32) -> std::result::Result<usize, usize> {
+        self.0.binary_search_by_key(&number, |spooled| spooled.number)
+    }
+}
+
+impl Written {
+    /// Whether `file` has this content. It reads one that was written to since, and cuts off what was added.
+    pub fn is_in(&self, file: &dyn DiskFile) -> bool {
+        let size = u64::from(self.content.size);
+        file.version().is_ok_and(|version| version == self.version)
+            || Content::of(file, self.content.size).is_ok_and(|found| found == self.content)
+                && file.truncate(size).is_ok()
     }
 }
 
@@ -381,13 +472,26 @@ impl Register {
         self.known().is_empty()
     }
 
-    /// Adds the spooled segments to those of a commit, as far as they are synced.
-    pub fn offer_to(&self, segments: &mut Segments) -> Pinned {
+    /// Adds the spooled segments to those of a commit, as far as they are synced. `take_back` gives the size of one that an
+    /// earlier commit has given up, if it is still there.
+    pub fn offer_to(&self, segments: &mut Segments, take_back: impl Fn(u32) -> Option<u32>) -> Pinned {
         let mut known = self.known();
         known.retain(|spooled| {
             // In this order: once it is no longer pinned, it does not grow.
             let (is_pinned, size) = (Arc::strong_count(spooled) > 1, spooled.synced.load(SeqCst));
             let Spooled { number, file, has_only_branches, is_borrowed, .. } = &**spooled;
+            if is_pinned
+                && *is_borrowed
+                && size == 0
+                && let Some(size) = take_back(*number)
+            {
+                // No checkpoint knows any more what it has to sync of it.
+                let usage = Usage { size, live: 0 };
+                segments.all.insert(
+                    *number,
+                    Segment { file: file.clone(), usage, synced: 0, has_only_branches: false },
+                );
+            }
             // A borrowed one is missing while no commit uses it, or if it was removed before it was pinned.
             if *is_borrowed && (size == 0 || segments.all.contains_key(number)) {
                 spooled

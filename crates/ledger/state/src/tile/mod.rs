@@ -22,6 +22,7 @@ use crate::{
     trie::desk::Desk,
 };
 use outline::{Hashing, Outline};
+pub use read::pairs_in_memory;
 
 /// The most bytes of keys and values in a tile of several items. See `journal/decisions/tiles.md`.
 pub const TILE_BYTES: u32 = 4 << 10;

@@ -69,6 +69,21 @@ pub(super) fn look_up(wanted: &[Wanted], is_edit: bool, mut visit: impl FnMut(&m
     });
 }
 
+/// For each pair of tiles, the bytes of those that memory has: the second, or either as the version before the last edit.
+pub fn pairs_in_memory([earlier, later]: [&[Link]; 2]) -> [Vec<Option<Vec<u8>>>; 2] {
+    let mut found = [earlier, later].map(|links| vec![None; links.len()]);
+    let wanted = Vec::from_iter(later.iter().map(|link| Wanted::new(link, link.summary.prefix.lowest())));
+    look_up(&wanted, false, |shelf, at, place| {
+        let Some(tile) = shelf.get(place) else { return };
+        for (links, found) in [earlier, later].into_iter().zip(&mut found) {
+            let hash = &links[at].summary.hash;
+            found[at] =
+                if tile.outline.hash() == *hash { Some(tile.bytes.clone()) } else { tile.bytes_before(hash) };
+        }
+    });
+    found
+}
+
 /// Makes resident what `tile` gives for the number of each wanted tile. It must lie under that one's prefix.
 #[inline]
 pub(super) fn keep<'p>(wanted: &[Wanted], mut tile: impl FnMut(usize) -> Option<(&'p Prefix, Box<Tile>)>) {

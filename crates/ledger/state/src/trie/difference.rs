@@ -1,5 +1,7 @@
 //! The keys in which two trees differ.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 
 use super::{
@@ -9,7 +11,7 @@ use super::{
     spans::Spans,
     walk::{Items, Walk},
 };
-use crate::{Range, Result, Tree, format::page::Reader};
+use crate::{Range, Result, Tree, format::page::Reader, tile::pairs_in_memory};
 
 /// So many pairs of leaves are read at once.
 const PAIRS_TOGETHER: usize = 32;
@@ -41,7 +43,7 @@ impl Tree {
     }
 
     /// The differences from `other` among the keys in `spans`. It is the faster way for two versions of
-    /// one tree, whose shapes are nearly equal.
+    /// one tree, whose shapes are nearly equal. It reads no tile that the store of `other` has in memory.
     pub fn differences_in(&self, other: &Self, range: Range, spans: &Spans) -> Result<Vec<Difference>> {
         if self.trie(range).leaf_bytes != other.trie(range).leaf_bytes {
             let is_due =
@@ -119,12 +121,24 @@ impl<'a> Comparison<'a> {
     }
 
     fn read_pairs(&mut self) -> Result<()> {
-        let ([ours, theirs], [our_records, their_records]) =
-            (std::mem::take(&mut self.pairs), &mut self.records);
-        let (ours, theirs) =
-            (self.trie.read_leaves(&ours, our_records)?, self.trie.read_leaves(&theirs, their_records)?);
-        for (ours, theirs) in ours.iter().zip(&theirs) {
-            differences_of_pages(&ours.content, &theirs.content, &mut self.found);
+        let pairs = std::mem::take(&mut self.pairs);
+        let at_hand = match self.trie.range {
+            Range::Headers => pairs_in_memory([&pairs[0], &pairs[1]]),
+            _ => pairs.each_ref().map(|links| vec![None; links.len()]),
+        };
+        let mut sides = Vec::with_capacity(2);
+        for ((links, at_hand), records) in pairs.into_iter().zip(at_hand).zip(&mut self.records) {
+            let missing =
+                links.into_iter().zip(&at_hand).filter_map(|(link, it)| it.is_none().then_some(link));
+            let mut read = self.trie.read_leaves(&Vec::from_iter(missing), records)?.into_iter();
+            sides.push(Vec::from_iter(
+                at_hand
+                    .into_iter()
+                    .filter_map(|it| it.map(Cow::Owned).or_else(|| Some(read.next()?.content))),
+            ));
+        }
+        for (ours, theirs) in sides[0].iter().zip(&sides[1]) {
+            differences_of_pages(ours, theirs, &mut self.found);
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::ops::Range as Span;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 
 use super::{Trie, link::Link, pages::halves};
@@ -20,7 +21,7 @@ const SHARE_PAGES: usize = 64;
 const END: &[u8] = &[u8::MAX; MAX_KEY_BYTES + 1];
 
 /// A set of keys: those from the first edge up to the second, from the third up to the fourth, and so on.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Spans {
     edges: Vec<Vec<u8>>,
 }
@@ -56,6 +57,11 @@ impl Spans {
     /// Whether it has this key.
     pub fn contains(&self, key: &[u8]) -> bool {
         self.passed(key) % 2 == 1
+    }
+
+    /// Whether it has every key that starts with `prefix`.
+    pub fn contains_all_under(&self, prefix: &[u8]) -> bool {
+        self.covers(&Prefix::of_bytes(prefix)) == Some(true)
     }
 
     /// The keys that are in both.

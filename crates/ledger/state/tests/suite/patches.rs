@@ -204,33 +204,40 @@ fn spooled_patches_keep_their_pages_though_the_commits_meanwhile_use_none() {
     swept.check_tree(&store.latest().0);
 }
 
-/// Spools patches for pages that a commit has just given up, and commits them. Gives what their seal said before that.
-fn spool_after_the_pages_went() -> stepwise_state::Result<()> {
+/// Spools patches for pages that a commit has just given up, and commits them. Gives what their seal said before that,
+/// and the bytes that the commit added. A stager `holds` the commit that it converts, until it has a later one.
+fn spool_after_the_pages_went(holds: bool) -> (stepwise_state::Result<()>, u64) {
     let (disk, store) = new_store();
     let swept = rewrap(bulky(&store, 1));
+    let base = store.base(&store.latest().0).filter(|_| holds);
     let excerpt = swept.tree.excerpt(Range::ALL.map(|_| Spans::between(&[], None))).unwrap();
     store.commit(&store.empty(), &[]).unwrap();
     let mut spool = store.spool().unwrap();
     let (_, seal) = spool.write(&excerpt, 0).unwrap();
     spool.sync().unwrap();
-    let checked = seal.check();
+    if base.is_some() {
+        drop(base);
+        store.commit(&store.empty(), &[]).unwrap();
+    }
+    let (checked, before) = (seal.check(), disk.used_bytes());
     store.commit(&store.empty().overlaid(&excerpt).unwrap(), &[]).unwrap();
+    let added = disk.used_bytes().saturating_sub(before);
     disk.crash(1);
     let store = Store::open(Arc::new(disk)).unwrap();
     store.audit().unwrap();
     swept.check_tree(&store.latest().0);
-    checked
+    (checked, added)
 }
 
 #[test]
 fn patches_that_were_spooled_after_their_pages_went_are_committed_whole() {
-    drop(spool_after_the_pages_went());
+    assert!(spool_after_the_pages_went(false).1 > 1 << 20);
 }
 
 #[test]
-#[should_panic(expected = "known issue: own-commit-spoils-staging")]
-fn known_issue_a_stores_own_commit_spoils_nothing_that_is_staged() {
-    spool_after_the_pages_went().expect("known issue: own-commit-spoils-staging");
+fn a_stores_own_commit_spoils_nothing_that_is_staged() {
+    let (checked, added) = spool_after_the_pages_went(true);
+    assert!(checked.is_ok() && added < 1 << 14, "{checked:?}, and {added} bytes were copied");
 }
 
 /// A node commits one block while it runs the next, so a page can reach the disk in the middle of its edit.

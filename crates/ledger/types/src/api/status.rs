@@ -274,10 +274,28 @@ pub struct NodeStatus {
     pub disk_bytes: u64,
     /// The room left on its disk.
     pub free_bytes: u64,
+    /// What it has converted ahead for a pending or open migration. Null if that is nothing.
+    #[serde(default)]
+    pub staging: Option<StagedWork>,
     /// The blocks that its archive of the history has yet to get, if it has one.
     pub unarchived_blocks: Option<u64>,
     /// The older blocks that are missing from that archive, and that the node has not found elsewhere.
     pub archive_gap_blocks: Option<u64>,
+}
+
+/// What one node has converted ahead of the sweep. None of it is state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StagedWork {
+    /// The old items that it has converted ahead.
+    pub items: u64,
+    /// Those of them that a restart would keep.
+    pub saved_items: u64,
+    /// All the old items. A fold's large accounts are converted only from its first block on.
+    pub total_items: u64,
+    /// The disk that this takes.
+    pub bytes: u64,
+    /// The most blocks whose changes some of it has yet to take in. It falls to one as the migration comes near.
+    pub lag_blocks: u64,
 }
 
 impl NodeStatus {

@@ -47,6 +47,8 @@ pub struct Options {
     pub snapshots: Option<PathBuf>,
     /// Where to copy every block before it may be pruned. See [`Data::archive_history`].
     pub history_archive: Option<HistoryArchive>,
+    /// The most disk for what is converted before an upgrade's height, unless that is to follow from the free space.
+    pub staging_bytes: Option<u64>,
 }
 
 /// A state that a peer can check: one with a seal, or height 0.

@@ -34,6 +34,7 @@ impl Follower {
             retention: Retention { max_bytes: 1, min_blocks: 2 },
             snapshots: Some(self.snapshots.path().to_owned()),
             history_archive: Some(MemObjects::archive(&self.blocks)),
+            ..Options::default()
         };
         self.machine.open_with(options).unwrap()
     }

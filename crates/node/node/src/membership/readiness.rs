@@ -5,6 +5,7 @@ use super::{
     trials::{Trials, try_repair},
 };
 use crate::{
+    chain::Chain,
     env::{Env, MIN_FREE_BYTES},
     life::Life,
     pool::Messages,
@@ -12,6 +13,7 @@ use crate::{
     protocols::{Protocols, rosters},
 };
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
+use stepwise_chain::Data;
 use stepwise_engine::{Fault, Pending, Scheduled, State, room_to_migrate};
 use stepwise_state::Range;
 use stepwise_trial::{Log, notice};
@@ -20,6 +22,7 @@ use stepwise_types::{Epoch, Protocol, PublicKey, SecretKey, governance::Action, 
 /// Finds what would keep this node from a pending change.
 pub struct Preparation {
     pub env: Arc<Env>,
+    pub chain: Arc<Chain>,
     pub life: Arc<Life>,
     pub protocols: Arc<Protocols>,
     pub messages: Arc<Messages>,
@@ -194,7 +197,9 @@ impl Preparation {
         let needed =
             MIN_FREE_BYTES + if pending.upgrade.layout == state.system().layout { 0 } else { migration };
         let remedy = if shared > 0 { " while a snapshot shares its files" } else { "" };
-        (self.env.free_bytes() < needed)
+        // Staged work gives way, or takes the place of what it has converted.
+        let staged = self.chain.data().and_then(Data::store).map_or(0, |store| store.staged_bytes());
+        (self.env.free_bytes().saturating_add(staged) < needed)
             .then(|| format!("its disk has less than the {} MiB free that it needs{remedy}", needed >> 20))
     }
 }

@@ -53,7 +53,9 @@ impl Opener {
     }
 
     fn start_producer(&self, data: &Data, state: &State) {
-        self.jobs.tell(Event::Start(state.clone(), Stager::new(data.store().expect("it has a state"))));
+        let (store, most_bytes) =
+            (data.store().expect("it has a state"), self.env.storage.options.staging_bytes);
+        self.jobs.tell(Event::Start(state.clone(), Stager::keeping(store, state, most_bytes)));
     }
 
     fn read_outcomes(&self, data: &Data, last: Height) -> Result<Outcomes> {

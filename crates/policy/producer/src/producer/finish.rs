@@ -6,7 +6,7 @@ use crate::{
     ahead::{Ahead, Prepared},
     job::{Executed, Outcome},
     pace::{Next, Report, Staged, Update},
-    staging::{Piece, Staging},
+    staging::{Piece, Staging, is_migrating},
 };
 use std::time::Duration;
 use stepwise_engine::{Fault, State};
@@ -91,7 +91,9 @@ impl Producer {
         if let (Some(staging), Some(state)) = (&mut self.staging, self.forks.committed()) {
             let failure = staging.finish(piece, state.height(), (self.now, self.params.block_time()));
             if let Some(failure) = failure {
-                self.standing.fault(state.height());
+                if is_migrating(state) {
+                    self.standing.fault(state.height());
+                }
                 self.is_stopped |= matches!(failure, Output::Fault(_));
                 self.outputs.push(failure);
             }

@@ -12,7 +12,7 @@ use crate::{
     waits::Waits,
 };
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
-use stepwise_engine::{State, weight::Limits};
+use stepwise_engine::{Stager, State, weight::Limits};
 use stepwise_types::{Block, Genesis, Hash, Header, Height, Params, PublicKey};
 
 /// What building a block takes whatever it holds, as a count of calls.
@@ -212,6 +212,11 @@ impl Producer {
     /// The steps that each validator has staged, by the reports that stand.
     pub fn staged(&self) -> Vec<(PublicKey, u32)> {
         self.reports.staged()
+    }
+
+    /// The stager of the committed state's store.
+    pub fn stager(&self) -> Option<Stager> {
+        self.staging.as_ref().map(|staging| staging.stager.clone())
     }
 
     /// Forgets the state if it is below `height` and no commit is under way. It then gives all that it held of that

@@ -114,7 +114,18 @@ pub fn simulate_from(
     seed: u64,
     test: impl AsyncFnOnce(&mut Cluster) + Send,
 ) -> String {
-    found_and_run(accounts, |params| Params { protocol, ..params }, validators, seed, test)
+    found_and_run(accounts, |params| Params { protocol, ..params }, (validators, None), seed, test)
+}
+
+/// The same, on validators that convert nothing before H.
+pub fn simulate_unprepared(
+    accounts: (TempDir, Snapshot),
+    protocol: Protocol,
+    validators: usize,
+    seed: u64,
+    test: impl AsyncFnOnce(&mut Cluster) + Send,
+) -> String {
+    found_and_run(accounts, |params| Params { protocol, ..params }, (validators, Some(0)), seed, test)
 }
 
 /// Like [`simulate_with`], with the usual parameters changed.
@@ -125,13 +136,13 @@ pub fn simulate_under(
     test: impl AsyncFnOnce(&mut Cluster) + Send,
 ) -> String {
     let change = |params| change(Params { protocol: Protocol::newest(), ..params });
-    found_and_run(genesis_folder(), change, validators, seed, test)
+    found_and_run(genesis_folder(), change, (validators, None), seed, test)
 }
 
 fn found_and_run(
     (_dir, snapshot): (TempDir, Snapshot),
     change: impl FnOnce(Params) -> Params,
-    validators: usize,
+    (validators, staging_bytes): (usize, Option<u64>),
     seed: u64,
     test: impl AsyncFnOnce(&mut Cluster) + Send,
 ) -> String {
@@ -151,7 +162,8 @@ fn found_and_run(
         }
         let peers = cluster.addresses(0..validators);
         for index in 0..validators {
-            cluster.sites[index].settings = Settings { peers: peers.clone(), ..Settings::default() };
+            let options = Options { staging_bytes, ..Options::default() };
+            cluster.sites[index].settings = Settings { peers: peers.clone(), options, ..Settings::default() };
             cluster.start(index).await;
         }
         cluster.reach(2, &Vec::from_iter(0..validators)).await;

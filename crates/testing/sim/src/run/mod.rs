@@ -244,6 +244,7 @@ fn site(cluster: &Cluster, scenario: &Scenario, founding: &Founding, number: usi
     site.remote_witness.take_if(|_| !scenario.has_remote_witness(number));
     site.witness().set(Some(stepwise_signer::Mark::first()));
     site.settings.options.retention = scenario.retention;
+    site.settings.options.staging_bytes = scenario.staging_bytes(number);
     site.settings.is_unattended = true;
     site.settings.jitter = 2 * scenario.longest_delay;
     if scenario.cast[number] == Character::Follower {

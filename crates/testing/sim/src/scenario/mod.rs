@@ -124,6 +124,16 @@ impl Scenario {
         2 * (self.longest_delay + self.work_time) * ROUND_TRIPS
     }
 
+    /// What a machine keeps before H: all, nothing, or a part. In a third of the runs no machine keeps anything.
+    pub(crate) fn staging_bytes(&self, site: usize) -> Option<u64> {
+        const CHOICES: [Option<u64>; 5] = [None, None, Some(0), None, Some(16 << 10)];
+        match self.seed % 3 {
+            0 => Some(0),
+            1 => None,
+            _ => CHOICES[(self.seed as usize / 3 + site) % CHOICES.len()],
+        }
+    }
+
     pub(crate) fn has_remote_witness(&self, site: usize) -> bool {
         match self.witnesses {
             _ if matches!(self.cast[site], Character::Twin | Character::Follower) => false,

@@ -4,6 +4,7 @@ mod easing;
 mod expensive_steps;
 mod liars;
 mod overruns;
+mod prepared;
 
 use futures::future::join_all;
 use std::{
@@ -17,7 +18,7 @@ use std::{
 use stepwise_consensus::{Ancestors, App};
 use stepwise_node::{Limiter, Work, recorded_halt};
 use stepwise_producer::{Effort, pace::STANDING_BLOCKS};
-use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from};
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_unprepared};
 use stepwise_state::Disk;
 use stepwise_types::{
     Height, Phase, Protocol,
@@ -88,24 +89,30 @@ fn migrate_under(
     test: impl AsyncFnOnce(&mut Cluster, Height) + Send,
 ) -> u64 {
     let mut blocks = 0;
-    simulate_from(genesis_of(accounts, 40 * STEP_WEIGHT, STEP_WEIGHT), protocol, 4, 31, async |cluster| {
-        (0..4).for_each(|index| model(cluster, index, percents[index]));
-        let enactment = cluster.upgrade_at_full_pace().await;
-        cluster.reach(enactment, ALL).await;
-        test(cluster, enactment).await;
-        while cluster.phase(0) != Some(Phase::Finished) {
-            cluster.traffic(1, &[0]).await;
-        }
-        let finish = cluster.height(0).unwrap();
-        cluster.settle(ALL).await;
-        for (index, work) in ALL
-            .iter()
-            .flat_map(|&index| works(cluster, index, enactment..finish + 1).map(move |it| (index, it)))
-        {
-            assert!(work.total() <= cluster.genesis.params.budget(), "node {index}: {work:?}");
-        }
-        blocks = finish + 1 - enactment;
-    });
+    simulate_unprepared(
+        genesis_of(accounts, 40 * STEP_WEIGHT, STEP_WEIGHT),
+        protocol,
+        4,
+        31,
+        async |cluster| {
+            (0..4).for_each(|index| model(cluster, index, percents[index]));
+            let enactment = cluster.upgrade_at_full_pace().await;
+            cluster.reach(enactment, ALL).await;
+            test(cluster, enactment).await;
+            while cluster.phase(0) != Some(Phase::Finished) {
+                cluster.traffic(1, &[0]).await;
+            }
+            let finish = cluster.height(0).unwrap();
+            cluster.settle(ALL).await;
+            for (index, work) in ALL
+                .iter()
+                .flat_map(|&index| works(cluster, index, enactment..finish + 1).map(move |it| (index, it)))
+            {
+                assert!(work.total() <= cluster.genesis.params.budget(), "node {index}: {work:?}");
+            }
+            blocks = finish + 1 - enactment;
+        },
+    );
     blocks
 }
 
@@ -181,7 +188,7 @@ fn a_validator_at_half_speed_keeps_its_budget_is_named_and_costs_under_two_and_a
 /// percent of the usual.
 fn steps_at_h_with_one_staged(percent: u32) -> u32 {
     let (genesis, mut steps) = (genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT), 0);
-    simulate_from(genesis, Protocol::newest(), 4, 31, async |cluster| {
+    simulate_unprepared(genesis, Protocol::newest(), 4, 31, async |cluster| {
         for &index in ALL {
             let pieces = AtomicU32::new(0);
             cluster.node(index).model_costs(move |effort| match effort {
@@ -266,7 +273,7 @@ fn a_returning_validator_is_level_within_its_downtime_and_ten_blocks_while_the_m
 
 #[test]
 fn a_validator_that_was_down_across_h_costs_no_pace_and_catches_up_in_time() {
-    simulate_from(
+    simulate_unprepared(
         genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT),
         Protocol::newest(),
         4,
@@ -319,7 +326,7 @@ fn a_validator_whose_staged_files_are_damaged_stages_again_in_time_for_the_next_
 #[test]
 fn a_staged_file_that_is_lost_or_cut_between_a_block_and_its_commit_is_no_damage() {
     for is_removed in [true, false] {
-        simulate_from(
+        simulate_unprepared(
             genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT),
             Protocol::newest(),
             4,
@@ -349,7 +356,7 @@ fn a_staged_file_that_is_lost_or_cut_between_a_block_and_its_commit_is_no_damage
 #[test]
 fn a_leader_whose_staged_files_are_lost_after_it_adopted_them_sweeps_none_and_stages_them_again() {
     let genesis = genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT);
-    simulate_from(genesis, Protocol::newest(), 4, 31, async |cluster| {
+    simulate_unprepared(genesis, Protocol::newest(), 4, 31, async |cluster| {
         (0..4).for_each(|index| model(cluster, index, 100));
         let enactment = cluster.upgrade_at_full_pace().await;
         cluster.reach(enactment - 1, ALL).await;
@@ -382,7 +389,7 @@ fn a_leader_whose_staged_files_are_lost_after_it_adopted_them_sweeps_none_and_st
 
 #[test]
 fn neither_a_stall_of_the_chain_nor_falling_behind_excuses_a_slow_validator() {
-    simulate_from(
+    simulate_unprepared(
         genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT),
         Protocol::newest(),
         4,

@@ -53,6 +53,9 @@ pub struct Settings {
     /// The most disk that finalized blocks take
     #[arg(long, env = "STEPWISE_HISTORY_GIB", value_name = "GIB")]
     history_gib: Option<u64>,
+    /// The most disk for what is converted before an upgrade's height. 0 converts nothing before it
+    #[arg(long, env = "STEPWISE_STAGING_GIB", value_name = "GIB")]
+    staging_gib: Option<u64>,
     /// The threads that run blocks. 0 means one for each core
     #[arg(long, env = "STEPWISE_THREADS", value_name = "N")]
     threads: Option<usize>,
@@ -87,6 +90,7 @@ impl Settings {
             statements: self.statements.unwrap_or(file.statements),
             history_archive: self.history_archive.or(file.history_archive),
             history_gib: self.history_gib.unwrap_or(file.history_gib),
+            staging_gib: self.staging_gib.or(file.staging_gib),
             threads: self.threads.unwrap_or(file.threads),
             requests_per_second: self.requests_per_second.or(file.requests_per_second),
             access_log_mib: self.access_log_mib.or(file.access_log_mib),

@@ -5,7 +5,7 @@ use indicatif::HumanBytes;
 use std::time::{Duration, UNIX_EPOCH};
 use stepwise_types::{
     Hash,
-    api::{Condition, Flow, Level, NodeStatus, Notice, Status},
+    api::{Condition, Flow, Level, NodeStatus, Notice, StagedWork, Status},
 };
 
 /// The end of the year 9999, after which no date can be written.
@@ -66,6 +66,10 @@ pub fn node(node: &NodeStatus) -> String {
     }
     let load = format!("{peers} peers, {pool_transactions} pooled, {} on disk", HumanBytes(node.disk_bytes));
     let mut rows = vec![row("node", format!("{place}, {load}"))];
+    rows.extend(node.staging.map(|StagedWork { items, total_items, bytes, .. }| {
+        let percent = items * 100 / total_items.max(1);
+        row("staged", format!("{percent}% of the old items, in {} on disk", HumanBytes(bytes)))
+    }));
     rows.extend(node.voters.as_ref().map(|seen| row("validators", seen)));
     if node.identity.is_some() {
         let leave = node.verdict();

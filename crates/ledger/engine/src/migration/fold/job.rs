@@ -60,7 +60,7 @@ pub(crate) struct Turn {
 }
 
 /// How a turn ended.
-#[derive(Clone)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) enum End {
     Unfinished(Bookmark),
     Converted,

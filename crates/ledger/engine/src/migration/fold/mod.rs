@@ -85,7 +85,7 @@ pub(crate) struct Packed {
 }
 
 /// Why an account was not converted.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub enum Unfolded {
     /// Every converter fails on it, the last for this coded reason.
     Failed(String),

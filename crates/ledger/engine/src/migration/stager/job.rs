@@ -8,8 +8,9 @@ use crate::{
     migration::fold::{Bookmark, Chain, End, MOST_BATCHES, Steps, Turn},
     migration::unit::{Units, stored},
 };
+use borsh::{BorshDeserialize, BorshSerialize};
 use std::{collections::VecDeque, sync::Arc};
-use stepwise_state::{Excerpt, Limit, Range, Seal, Spans, Tree};
+use stepwise_state::{Excerpt, Limit, Range, SavedExcerpt, Seal, Spans, Tree};
 
 /// Turns that follow each other.
 #[derive(Clone, Default)]
@@ -26,6 +27,16 @@ pub(super) struct StagedTurn {
     pub seal: Seal,
     /// What it takes on disk.
     pub bytes: u64,
+}
+
+/// A turn without its excerpt.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct TurnNote {
+    from: Bookmark,
+    weight: u64,
+    visited: u64,
+    end: End,
+    bytes: u64,
 }
 
 type Ready = VecDeque<Arc<Steps>>;
@@ -104,6 +115,16 @@ impl StagedTurn {
         let excerpt =
             tree.excerpt([Spans::under(header), Spans::under([key]), Spans::default(), Spans::default()])?;
         Ok(Self { from, weight, visited, end, excerpt, seal: Seal::default(), bytes: 0 })
+    }
+
+    /// One that an earlier process has saved.
+    pub fn saved(TurnNote { from, weight, visited, end, bytes }: TurnNote, saved: SavedExcerpt) -> Self {
+        Self { from, weight, visited, end, excerpt: saved.excerpt, seal: saved.seal, bytes }
+    }
+
+    pub fn note(&self) -> TurnNote {
+        let Self { weight, visited, bytes, .. } = *self;
+        TurnNote { from: self.from.clone(), weight, visited, end: self.end.clone(), bytes }
     }
 
     /// Where the job goes on after it, if it does.

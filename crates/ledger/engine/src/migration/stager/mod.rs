@@ -4,13 +4,18 @@
 //! passes on a committed state, and writes their pages to segments that no commit uses yet. A block compares
 //! that state with its own, corrects the few units that calls have changed since, and links the pages in.
 //!
+//! A node's stager starts when an upgrade's code is on chain, keeps its work level with the blocks, and saves it.
+//!
 //! Staged work is a cache. With any of it, with none, or with its files changed, a block has the same header.
 
 mod census;
+mod early;
 mod frontier;
 mod job;
+mod level;
 mod merge;
 mod retry;
+mod saved;
 mod stretch;
 mod table;
 mod work;
@@ -26,8 +31,8 @@ use std::sync::{
     Arc,
     atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
 };
-use stepwise_state::{Store, Tree};
-use stepwise_types::{Leg, Phase, Position};
+use stepwise_state::{Range, Store, Tree};
+use stepwise_types::{Leg, Phase, Position, api::StagedWork};
 use table::Terms;
 use work::Work;
 
@@ -37,8 +42,9 @@ pub struct Stager(Arc<Shared>);
 
 struct Shared {
     store: Store,
-    /// What is synced. Blocks read nothing else here, so they never wait for the stager.
-    published: ArcSwap<Table>,
+    shelf: Shelf,
+    /// Whether it starts before H and saves its work, and the most that it keeps on disk before H.
+    keeping: Option<Option<u64>>,
     census: ArcSwapOption<Census>,
     work: Mutex<Option<Work>>,
     is_awaited: AtomicBool,
@@ -46,6 +52,15 @@ struct Shared {
     piece_steps: AtomicU32,
     /// Whether the last piece was one of the census.
     has_just_counted: AtomicBool,
+}
+
+/// The tables that others may read. Blocks read nothing else here, so they never wait for the stager.
+#[derive(Default)]
+struct Shelf {
+    /// What the device has taken.
+    published: ArcSwap<Table>,
+    /// The same when it was last saved.
+    saved: ArcSwap<Table>,
 }
 
 /// What one call of [`Stager::work`] did.
@@ -74,11 +89,23 @@ pub struct Staged {
 }
 
 impl Stager {
-    /// Starts with nothing staged.
+    /// A tool's. It starts with nothing staged, converts from the state before H on, and saves nothing.
     pub fn new(store: Store) -> Self {
+        Self::with(store, Shelf::default(), None)
+    }
+
+    /// A node's, which goes on from `state` with what its store has saved. From protocol 6 on it converts from the upload on,
+    /// and saves its work. Before H it keeps up to `most_bytes` on disk, or else half of what the migration leaves free.
+    pub fn keeping(store: Store, state: &State, most_bytes: Option<u64>) -> Self {
+        let table = Arc::new(Table::saved_in(&store, state).unwrap_or_default());
+        Self::with(store, Shelf { published: table.clone().into(), saved: table.into() }, Some(most_bytes))
+    }
+
+    fn with(store: Store, shelf: Shelf, keeping: Option<Option<u64>>) -> Self {
         Self(Arc::new(Shared {
             store,
-            published: ArcSwap::default(),
+            shelf,
+            keeping,
             census: ArcSwapOption::empty(),
             work: Mutex::default(),
             is_awaited: AtomicBool::new(false),
@@ -89,27 +116,33 @@ impl Stager {
     }
 
     /// Does one piece of work ahead of `state`, on the current rayon pool: up to four steps, or about 8 MB.
-    /// `state` should be the latest that the store has committed. It converts from the state before H on,
-    /// and after F it frees what it holds.
+    /// `state` should be the latest that the store has committed. It frees what it holds after F, a lapse or a
+    /// cancellation.
     ///
-    /// `give_way` is called about every millisecond and before every write, and may block. After a fault
-    /// nothing is staged, and the node can go on.
+    /// `give_way` is called about every millisecond and before every write, and may block. A fault costs
+    /// only the work in the files that it has spoiled, and the node can go on.
     pub fn work(&self, state: &State, give_way: &(dyn Fn() + Sync)) -> Result<Worked, Fault> {
-        let (Shared { store, published, .. }, mut held) = (&*self.0, self.0.work.lock());
+        let (Shared { store, shelf, keeping, .. }, mut held) = (&*self.0, self.0.work.lock());
         // The node stops at a block whose protocol it lacks.
         let Ok(system) = state.next_system() else { return Ok(Worked::Idle) };
-        let system = state.with_giants(system)?;
+        let system = self.system_for(state, system)?;
         let terms = Terms::of(&system, state.params().step_weight);
-        if held.take_if(|work| work.table.terms != terms).is_some() {
-            published.store(Arc::default());
+        held.take_if(|work| work.table.terms != terms);
+        if terms.is_none() || shelf.published.load().terms != terms {
+            [&shelf.published, &shelf.saved].iter().for_each(|table| table.store(Arc::default()));
+            keeping.map_or(Ok(()), |_| store.forget_saved())?;
         }
         self.follow_census(state, give_way)?;
         let count = || self.count(state, give_way);
         let Some(migration) = system.open_migration() else { return Ok(count()?.unwrap_or(Worked::Idle)) };
+        let is_early = state.blocks_before(migration) > 0;
+        if is_early && !state.can_run_early(migration) {
+            return Ok(Worked::Idle);
+        }
         let (conversion, step_weight) = (&state.conversion_of(migration)?, state.params().step_weight);
         let (units, owed) = (Units { conversion, step_weight, give_way }, self.0.owed.load(Relaxed));
         let is_short = || self.ahead_of(state.tree(), &system, units, owed).unwrap_or_default().steps < owed;
-        let is_awaited = self.0.is_awaited.load(Relaxed) || owed > 0 && is_short();
+        let is_awaited = self.0.is_awaited.load(Relaxed) || owed > 0 && !is_early && is_short();
         // Blocks after H are sized as if this node staged, so the census then takes turns with that.
         let is_turn =
             !self.0.has_just_counted.swap(false, Relaxed) || state.system().open_migration().is_none();
@@ -119,22 +152,62 @@ impl Stager {
         {
             return Ok(counted);
         }
-        let mut work = held.take().map_or_else(|| Work::new(store, terms.clone()), Ok)?;
-        let publish = |table: &Table| published.store(Arc::new(table.clone()));
+        let start = || Work::new(store, Table { terms, ..Table::clone(&shelf.published.load()) });
+        let mut work = held.take().map_or_else(start, Ok)?;
+        work.keeping = keeping.filter(|_| system.rules().ends_chunks_at_keys);
         (work.is_awaited, work.owed) = (is_awaited, owed);
         (work.piece_steps, work.block_waits) =
             (self.0.piece_steps.load(Relaxed), self.0.is_awaited.load(Relaxed));
-        let worked = work.piece(state, migration, units, &publish);
+        let worked = work.piece(state, migration, units, shelf);
         match worked {
             // Nothing is staged or left to do. Dropping `work` closes the files that it was appending to.
             Ok(Worked::Idle) if work.table.bytes() == 0 && work.table.retries.is_empty() => {}
             Ok(_) => *held = Some(work),
-            Err(_) => published.store(Arc::default()),
+            Err(_) => {
+                [&shelf.published, &shelf.saved].iter().for_each(|it| it.store(it.load().intact().into()))
+            }
         }
         match worked? {
             Worked::Idle => Ok(count()?.unwrap_or(Worked::Idle)),
             piece => Ok(piece),
         }
+    }
+
+    /// The system state whose migration it works on, given that of the next block.
+    fn system_for(&self, state: &State, next: System) -> Result<System, Fault> {
+        if self.0.keeping.is_some_and(|most| most != Some(0)) {
+            state.staged_system(next)
+        } else {
+            state.with_giants(next)
+        }
+    }
+
+    /// Whether it holds work from before this process, or any other. It must then be run once more after that has become useless.
+    pub fn holds_work(&self) -> bool {
+        self.0.shelf.published.load().terms.is_some() || !self.0.store.saved().note.is_empty()
+    }
+
+    /// Whether a node that replays the blocks before H must let it work before the next one. Otherwise block H would have to
+    /// bring all its work level at once.
+    pub fn owes_levelling(&self, state: &State) -> bool {
+        let pending = state.system().pending.as_ref().filter(|_| state.has_early_staging());
+        let left = pending.map_or(0, |it| it.upgrade.height.saturating_sub(state.height() + 1));
+        left > 0 && self.0.shelf.published.load().owes_levelling(state.height(), left)
+    }
+
+    /// What it has ahead of `state`, for the operator. It reads no file.
+    pub fn report(&self, state: &State) -> Option<StagedWork> {
+        let (table, saved) = (self.0.shelf.published.load(), self.0.shelf.saved.load());
+        let items = |table: &Table| table.stretches.iter().map(|it| it.sums().converted).sum::<u64>();
+        let all = || [Range::Headers, Range::Entries].iter().map(|it| state.tree().totals(*it).items).sum();
+        let total_items = state.system().open_migration().map_or_else(all, |it| it.progress.remaining);
+        Some(StagedWork {
+            lag_blocks: table.stretches.iter().map(|it| state.height().saturating_sub(it.level_at)).max()?,
+            items: items(&table).min(total_items),
+            saved_items: items(&saved).min(items(&table)).min(total_items),
+            total_items,
+            bytes: self.0.store.staged_bytes(),
+        })
     }
 
     /// Starts the census, keeps it up with `state`, or ends it.
@@ -201,6 +274,15 @@ impl Stager {
     /// The position up to which the blocks after `state` only adopt, if the next one has a migration. Work that no stager can
     /// take ahead counts as reached, since it takes its full cost from the block.
     pub fn reach(&self, state: &State) -> Option<Position> {
+        self.reach_of(&self.0.shelf.published, state)
+    }
+
+    /// The same for the work that a restart would leave it. This is what a validator reports.
+    pub fn saved_reach(&self, state: &State) -> Option<Position> {
+        self.reach(state).min(self.reach_of(&self.0.shelf.saved, state))
+    }
+
+    fn reach_of(&self, table: &ArcSwap<Table>, state: &State) -> Option<Position> {
         let (system, step_weight) = (state.next_system().ok()?, state.params().step_weight);
         system.open_migration()?;
         let system = state.with_giants(system).ok()?;
@@ -210,7 +292,8 @@ impl Stager {
         }
         let units =
             Units { conversion: &state.conversion_of(migration).ok()?, step_weight, give_way: &|| () };
-        let table = self.table(&system, step_weight).filter(|table| table.seal().check().is_ok());
+        let table = Some(table.load_full()).filter(|table| table.terms == Terms::of(&system, step_weight));
+        let table = table.filter(|table| table.seal().check().is_ok());
         let frontier = Frontier::of(
             &table.unwrap_or_default(),
             state.tree(),
@@ -252,6 +335,6 @@ impl Stager {
     /// What is staged for the migration that is open in `system`.
     pub(crate) fn table(&self, system: &System, step_weight: u64) -> Option<Arc<Table>> {
         system.can_be_staged(step_weight).then_some(())?;
-        Some(self.0.published.load_full()).filter(|table| table.terms == Terms::of(system, step_weight))
+        Some(self.0.shelf.published.load_full()).filter(|table| table.terms == Terms::of(system, step_weight))
     }
 }

@@ -1,15 +1,20 @@
-//! Units in a row that were converted ahead of the cursor, and how they follow the blocks.
+//! Units in a row that were converted ahead of the cursor.
 
 use crate::{
     Fault, Unfolded,
-    migration::unit::{Left, Note, Pass, Sums, Unit, Units},
+    migration::unit::{Left, Pass, Sums, Unit, Units},
     registers::{CellList, Entering, Tagged},
 };
-use std::{collections::BTreeMap, ops::Range as Span, sync::Arc};
-use stepwise_state::{Difference, Excerpt, Extent, Limit, Range, Seal, Spans, Tree};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{ops::Range as Span, sync::Arc};
+use stepwise_state::{Base, Excerpt, Extent, Limit, Range, Seal, Spans, Tree};
+use stepwise_types::Height;
 
 /// A step has about this many groups. The one that its edge cuts is weighed in the block.
 const GROUPS_PER_STEP: u64 = 256;
+
+/// The same where a block has two edges and not two for each step. Fewer groups take less memory, and less time to save.
+pub(super) const GROUPS_PER_STEP_OF_CHUNK: u64 = 16;
 
 /// About what a unit that changed after it was staged adds to the commit: a branch record with a patch.
 const REDONE_BYTES: u64 = 1 << 10;
@@ -31,24 +36,28 @@ pub(super) struct Stretch {
     /// The cells of the groups as they were staged, in sorted parts of about a step each.
     pub cells: Vec<Arc<Tagged>>,
     /// That version.
-    base: Tree,
+    pub base: Tree,
+    /// The commit that the stager last brought it level with, and its height.
+    pub held: Base,
+    pub level_at: Height,
     pub excerpt: Excerpt,
     pub seal: Seal,
-    /// What it takes on disk.
+    /// What it takes on disk, and what it took before any correction.
     pub bytes: u64,
+    pub first_bytes: u64,
 }
 
 /// The units from a key up to the next group's.
-#[derive(Clone)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Group {
     pub from: Vec<u8>,
     pub sums: Sums,
-    /// How often one of them has changed since it was staged.
-    redone: u64,
+    /// How often one of them has changed since it was last written.
+    pub redone: u64,
     /// The tag of its staged cells, unless it has lost its first units.
     tag: Option<u32>,
     /// What its cells are besides those.
-    amends: CellList,
+    pub amends: CellList,
 }
 
 /// A pass over a committed tree, which is yet to become a stretch.
@@ -56,7 +65,7 @@ pub(super) struct Converted {
     pub range: Range,
     pub from: Vec<u8>,
     pub pass: Pass,
-    base: Tree,
+    pub base: (Height, Base),
 }
 
 /// What a pass makes of some of a stretch's keys, before it is laid over the ledger.
@@ -78,22 +87,33 @@ impl Cut {
 }
 
 impl Converted {
-    /// Converts about `weight` of `base`, in memory and on all cores.
-    pub fn new(units: Units<'_>, base: &Tree, range: Range, from: &[u8], weight: u64) -> Result<Self, Fault> {
-        let extent =
-            Extent { mark_every: Some(units.step_weight / GROUPS_PER_STEP), ..Extent::from(range, from) };
-        Ok(Self {
-            range,
-            from: from.to_vec(),
-            pass: units.pass(base, extent, Limit { weight, ..UNLIMITED })?,
-            base: base.clone(),
-        })
+    /// Converts about `weight` of an extent of the base, in memory and on all cores.
+    pub fn new(
+        units: Units<'_>,
+        base: &(Height, Base),
+        extent: Extent<'_>,
+        weight: u64,
+    ) -> Result<Self, Fault> {
+        let marked = Extent { mark_every: Some(units.step_weight / GROUPS_PER_STEP), ..extent };
+        let mut pass = units.pass(base.1.tree(), marked, Limit { weight, ..UNLIMITED })?;
+        pass.next = pass.next.as_deref().into_iter().chain(extent.until).min().map(<[u8]>::to_vec);
+        Ok(Self { range: extent.range, from: extent.from.to_vec(), pass, base: base.clone() })
+    }
+
+    /// Whether it ends at this key or before.
+    pub fn is_within(&self, until: Option<&[u8]>) -> bool {
+        until.is_none_or(|until| self.pass.next.as_deref().is_some_and(|next| next <= until))
     }
 }
 
 impl Stretch {
-    /// What a pass has made, still in memory.
-    pub fn new(unit: Unit, Converted { range, from, pass, base }: Converted) -> Result<Self, Fault> {
+    /// What a pass has made, still in memory. Its groups have at least that weight, if they can.
+    pub fn new(unit: Unit, converted: Converted, group_weight: u64) -> Result<Self, Fault> {
+        let Converted { range, from, mut pass, base: (level_at, held) } = converted;
+        // Cells are tagged with the numbers of their marks.
+        if pass.cells.is_empty() {
+            pass.marks.dedup_by(|(_, next), (_, kept)| next.weight - kept.weight < group_weight);
+        }
         let (mut groups, mut start) = (Vec::with_capacity(pass.marks.len()), (from.clone(), Sums::default()));
         for end in pass.marks.into_iter().skip(1).chain([(Vec::new(), pass.sums)]) {
             let sums = end.1 - start.1;
@@ -120,10 +140,13 @@ impl Stretch {
             until: pass.next,
             left: pass.left,
             cells: pass.cells.loose.into_parts(GROUPS_PER_STEP as u32),
-            base,
+            base: held.tree().clone(),
+            held,
+            level_at,
             excerpt,
             seal,
             bytes: 0,
+            first_bytes: 0,
         })
     }
 
@@ -151,10 +174,14 @@ impl Stretch {
 
     /// About the memory that it takes.
     pub fn memory(&self) -> u64 {
-        let cells = self.cells.iter().map(|part| part.bytes()).sum::<u64>();
-        cells
-            + (self.groups.len() * (size_of::<Group>() + self.from().len())) as u64
-            + self.redone() * REDONE_BYTES
+        let keys = self.groups.len() * size_of::<Group>() + self.left.len() * size_of::<Left>();
+        self.cell_bytes() + (keys + (self.groups.len() + self.left.len()) * self.from().len()) as u64
+    }
+
+    /// The part of that for cells.
+    pub fn cell_bytes(&self) -> u64 {
+        let amends = self.groups.iter().map(|group| group.amends.0.len() as u64);
+        self.cells.iter().map(|part| part.bytes()).chain(amends).sum()
     }
 
     /// The cells of its first `count` groups.
@@ -175,7 +202,7 @@ impl Stretch {
     }
 
     /// What a pass over `tree` gives, up to `until` and `limit` or an edge of a group before those. `None` if
-    /// `tree` is no successor of the base.
+    /// it cannot be brought level with `tree`.
     pub fn cut(
         &self,
         units: Units<'_>,
@@ -243,49 +270,15 @@ impl Stretch {
             until: until.map(<[u8]>::to_vec),
             left: self.left.iter().filter(|left| keys.contains(&left.key)).cloned().collect(),
             base: self.base.clone(),
+            held: self.held.clone(),
+            level_at: self.level_at,
             cells: self.cells.clone(),
-
             excerpt: self.excerpt.within(&keys),
             seal: self.seal.clone(),
             bytes: self.bytes * groups.len() as u64 / self.groups.len() as u64,
+            first_bytes: self.first_bytes * groups.len() as u64 / self.groups.len() as u64,
             groups: self.groups[groups].to_vec(),
         }
-    }
-
-    /// What the same pass makes of `tree`. Whatever a block writes has the new layout, so a unit that differs
-    /// from the base's stays as it is in `tree`. If one would not, `tree` is no successor, and this gives `None`.
-    pub fn rebased(mut self, units: Units<'_>, tree: &Tree) -> Result<Option<Self>, Fault> {
-        let base = std::mem::replace(&mut self.base, tree.clone());
-        let (range, keys) = (self.range, Spans::between(self.from(), self.until.as_deref()));
-        if [Range::Headers, Range::Entries].iter().all(|range| base.root(*range) == tree.root(*range)) {
-            return Ok(Some(self));
-        }
-        let (mut before, mut after) = (units.worker(&base, range)?, units.worker(tree, range)?);
-        let (mut changes, mut entries) = (Vec::new(), BTreeMap::new());
-        for Difference { key, ours, theirs } in base.differences_in(tree, range, &keys)? {
-            let (was, note) = ours.map(|value| before.visit(&key, &value)).transpose()?.unwrap_or_default();
-            let is = theirs.as_ref().map(|value| after.visit(&key, value)).transpose()?.unwrap_or_default();
-            let (is @ Sums { converted: 0, .. }, None) = is else { return Ok(None) };
-            let group = self.group_of(&key);
-            note.iter().filter_map(Note::cells).for_each(|cells| self.groups[group].amends.subtract(cells));
-            match note {
-                Some(Note::Entries(_, made, _)) => {
-                    entries.extend(made.iter().map(|(key, _)| (key.to_vec(), None)))
-                }
-                Some(Note::Left(_)) => self.left.retain(|left| left.key != key),
-                Some(Note::Cells(_)) | None => {}
-            }
-            self.groups[group].sums = self.groups[group].sums + is - was;
-            self.groups[group].redone += 1;
-            changes.push((key, theirs.map(Vec::from)));
-        }
-        let Excerpt { tree: staged, spans, .. } = &mut self.excerpt;
-        if units.unit() == Unit::Account {
-            let differences = base.differences_in(tree, Range::Entries, &spans[Range::Entries as usize])?;
-            entries.extend(differences.into_iter().map(|it| (it.key, it.theirs.map(Vec::from))));
-        }
-        *staged = staged.apply(range, changes)?.apply(Range::Entries, entries.into_iter().collect())?;
-        Ok(Some(self))
     }
 }
 

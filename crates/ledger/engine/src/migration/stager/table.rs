@@ -7,22 +7,26 @@ use super::{
     stretch::{Cut, Stretch, UNLIMITED},
 };
 use crate::{
-    Fault, Migration, System,
+    Fault, Migration, Ownership, System,
     migration::fold::{Bookmark, Turn},
     migration::unit::{Left, Pass, Sums, Units},
     registers::{Filed, Filing},
 };
+use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::{Extent, Limit, Range, Seal, Tree};
 use stepwise_types::{Hash, Height};
 
 /// Everything apart from a unit's bytes that decides what becomes of it.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Terms {
     enacted_at: Height,
     old_code: Hash,
     converters: Vec<Hash>,
+    reversible: u64,
+    definers: [Vec<Hash>; 2],
+    ownership: Ownership,
     protocol: u32,
     step_weight: u64,
 }
@@ -31,7 +35,7 @@ pub(super) struct Terms {
 #[derive(Clone, Default)]
 pub(crate) struct Table {
     pub(super) terms: Option<Terms>,
-    /// Each starts where the one before ends.
+    /// In the order of the sweep. There is a gap where one was lost.
     pub(super) stretches: Vec<Arc<Stretch>>,
     /// By the key of the account's header.
     pub(super) jobs: BTreeMap<Vec<u8>, Turns>,
@@ -55,6 +59,9 @@ impl Terms {
             enacted_at: migration.enacted_at,
             old_code: migration.old_code,
             converters: migration.converters.clone(),
+            reversible: migration.reversible as u64,
+            definers: migration.definers.clone(),
+            ownership: migration.ownership.clone(),
             protocol: system.rules().version,
             step_weight,
         })
@@ -221,12 +228,38 @@ impl Table {
             [self.merges.iter().position(|merge| merge.from == *filing).unwrap_or(self.merges.len())..]
     }
 
-    /// The stretches from the one that has this position on.
+    /// The stretches in a row from the one that has this position on.
     pub(super) fn stretches_from(&self, range: Range, key: &[u8]) -> &[Arc<Stretch>] {
-        let started = self.stretches.partition_point(|it| (it.range, it.from()) <= (range, key));
-        let has_key = |it: &Stretch| it.range == range && it.until.as_deref().is_none_or(|until| key < until);
-        let first = started.checked_sub(1).filter(|index| has_key(&self.stretches[*index]));
-        &self.stretches[first.unwrap_or(self.stretches.len())..]
+        let ahead = &self.stretches[self.passed(range, key)..];
+        let has_key = ahead.first().is_some_and(|first| (first.range, first.from()) <= (range, key));
+        let follows = |last: &Arc<Stretch>, next: &Arc<Stretch>| match &last.until {
+            Some(until) => (last.range, &until[..]) == (next.range, next.from()),
+            None => next.from().is_empty(),
+        };
+        ahead.chunk_by(follows).next().filter(|_| has_key).unwrap_or_default()
+    }
+
+    /// How many stretches end at this position or before it.
+    pub(super) fn passed(&self, range: Range, key: &[u8]) -> usize {
+        let ends = |it: &Stretch| it.until.as_deref().is_some_and(|until| until <= key);
+        self.stretches.partition_point(|it| it.range < range || it.range == range && ends(it))
+    }
+
+    /// The keys from this position, which no stretch has, up to the next that one has.
+    pub(super) fn gap_at<'a>(&'a self, range: Range, key: &'a [u8]) -> Extent<'a> {
+        let next = self.stretches.get(self.passed(range, key)).filter(|it| it.range == range);
+        Extent { until: next.map(|it| it.from()), ..Extent::from(range, key) }
+    }
+
+    /// The part whose files are as they were written.
+    pub(super) fn intact(&self) -> Self {
+        let mut table = self.clone();
+        table.stretches.retain(|it| it.seal.check().is_ok());
+        for Turns(turns) in table.jobs.values_mut() {
+            turns.truncate(turns.iter().take_while(|it| it.seal.check().is_ok()).count());
+        }
+        table.merges.truncate(self.merges.iter().take_while(|it| it.seal.check().is_ok()).count());
+        table
     }
 
     /// What it takes on disk.

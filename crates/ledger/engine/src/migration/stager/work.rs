@@ -1,26 +1,27 @@
 //! The stager's own side: what it does next, and how far it may go.
 
 use super::{
-    Worked,
+    Shelf, Worked,
+    early::Room,
     frontier::{Frontier, Gap},
     job::{Lead, StagedTurn, Turns},
     merge::StagedMerge,
     retry::StagedRetry,
-    stretch::{Converted, Stretch},
-    table::{Table, Terms},
+    stretch::{Converted, GROUPS_PER_STEP_OF_CHUNK, Stretch},
+    table::Table,
 };
 use crate::{
-    Fault, Migration, State,
+    Cursor, Fault, Migration, State,
     item::{Item, account_key},
     migration::fold::Bookmark,
-    migration::unit::{Unit, Units, stored},
+    migration::unit::{Sums, Unit, Units, stored},
     records,
     registers::Filing,
     room_to_migrate, weight,
 };
 use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc};
-use stepwise_state::{Excerpt, Range, Seal, Spool, Store, Tree};
+use stepwise_state::{Base, Excerpt, Extent, Range, Seal, Spool, Store, Tree};
 use stepwise_types::{Height, Phase};
 
 /// A piece writes about this much. One piece is under way at a time, so a commit never queues behind more.
@@ -37,23 +38,34 @@ const CEILING_BLOCKS: u64 = 3;
 const LOOKAHEAD_PART: u64 = 5;
 const LEAST_LOOKAHEAD_BYTES: u64 = 2 << 30;
 
-/// The sums, the corrections and the cells of staged units wait in memory, up to this much.
+/// The sums and the cells of staged units wait in memory, up to this much.
 const MEMORY_BYTES: u64 = 256 << 20;
 
 /// So many stretches are brought level side by side.
 const REFRESHED_AT_ONCE: usize = 8;
 
 /// It leaves this much of the device to the commits.
-const RESERVE_BYTES: u64 = 512 << 20;
+pub(super) const RESERVE_BYTES: u64 = 512 << 20;
 
-/// Corrections stay in memory. Once this part of a stretch, and a few units more, have changed, it is staged anew.
-const REDONE_PART: u64 = 16;
+/// Once this part of a stretch, and a few units more, have changed, converting it anew is cheaper than correcting it.
+const REDONE_PART: u64 = 6;
 const FEW_REDONE: u64 = 1024;
+
+/// It is converted anew too once its corrections have taken as much disk as it did, if so many blocks are left before H.
+const BLOCKS_TO_RENEW: u64 = 64;
+
+/// It saves after an eighth of a slot's work, or so many steps. It waits as long again for each so many bytes of the index.
+const SAVED_STEPS: u32 = 64;
+const INDEX_BYTES: u64 = 1 << 20;
+
+/// While a block waits, it saves so many times more seldom.
+const HURRIED_SAVES: u64 = 16;
 
 /// Giants that have no job yet are staged before anyone waits for them, in up to this part of the lookahead.
 const GIANTS_PART: u64 = 3;
 
 pub(super) struct Work {
+    store: Store,
     spool: Spool,
     /// With what is not synced yet.
     pub table: Table,
@@ -66,14 +78,17 @@ pub(super) struct Work {
     /// As in [`super::Stager::set_awaited`].
     pub block_waits: bool,
     is_published: bool,
+    /// Whether it saves its table, and the most that it keeps before H.
+    pub keeping: Option<Option<u64>>,
+    /// The weight of the work since the last save, unless nothing has changed. And what that save wrote.
+    unsaved: Option<u64>,
+    index_bytes: u64,
     /// The height of the state that it works on, and its ledger.
-    base: Option<(Height, Tree)>,
-    /// How many stretches, from the first, still have an earlier base.
-    stale: usize,
+    base: Option<(Height, Base)>,
     /// The range of the last stretch, and the weight that would have made a piece of it.
     piece_weight: Option<(Range, u64)>,
-    /// What follows the last stretch, and the height of its base. It outlives one commit, since a stretch may have an earlier base.
-    following: Option<(Height, Converted)>,
+    /// What follows the last stretch. It outlives one commit, since a stretch may have an earlier base.
+    following: Option<Converted>,
     /// The keys of the giants that the base has yet to convert.
     giants: Vec<Vec<u8>>,
     /// For a job, the base with its staged turns.
@@ -84,17 +99,20 @@ pub(super) struct Work {
 }
 
 impl Work {
-    pub fn new(store: &Store, terms: Option<Terms>) -> Result<Self, Fault> {
+    pub fn new(store: &Store, table: Table) -> Result<Self, Fault> {
         Ok(Self {
+            store: store.clone(),
             spool: store.spool()?,
-            table: Table { terms, ..Table::default() },
+            table,
             is_awaited: false,
             owed: 0,
             piece_steps: u32::MAX,
             block_waits: false,
             is_published: false,
+            keeping: None,
+            unsaved: Some(0),
+            index_bytes: 0,
             base: None,
-            stale: 0,
             piece_weight: None,
             following: None,
             giants: Vec::new(),
@@ -109,33 +127,56 @@ impl Work {
         state: &State,
         migration: &Migration,
         units: Units<'_>,
-        publish: &(dyn Fn(&Table) + Sync),
+        shelf: &Shelf,
     ) -> Result<Worked, Fault> {
         self.spool.check()?;
-        if self.base.as_ref().is_none_or(|(height, _)| *height < state.height()) {
-            let Some(base) = state.tree().detached() else { return Ok(Worked::Idle) };
-            let has_giants = units.unit() == Unit::Account && migration.progress.phase == Phase::Migrating;
-            self.giants = if has_giants { giants(state, &base, migration)? } else { Vec::new() };
+        self.table.seal().check()?;
+        let (left, is_new) =
+            (state.blocks_before(migration), self.base.as_ref().is_none_or(|it| it.0 < state.height()));
+        if is_new {
+            let Some(base) = self.store.base(state.tree()) else { return Ok(Worked::Idle) };
+            let has_giants =
+                units.unit() == Unit::Account && migration.progress.phase == Phase::Migrating && left == 0;
+            self.giants = if has_giants { giants(state, base.tree(), migration)? } else { Vec::new() };
             self.forget_passed(state, migration)?;
-            self.following.take_if(|(height, _)| *height + 1 < state.height());
-            (self.base, self.stale) = (Some((state.height(), base)), self.table.stretches.len());
+            self.following.take_if(|it| it.base.0 + 1 < state.height());
+            self.base = Some((state.height(), base));
         }
-        let Some((_, base)) = self.base.clone().filter(|(height, _)| *height == state.height()) else {
+        let Some((height, held)) = self.base.clone().filter(|(height, _)| *height == state.height()) else {
             return Ok(Worked::Idle);
         };
-        let mut piece = Piece { work: self, units, base, publish, weight: 0, bytes: 0 };
-        let is_idle = if piece.work.stale > 0 { piece.refresh()? } else { piece.stage(state, migration)? };
-        // An earlier base would keep removed files on the disk for as long as the stager rests.
-        piece.work.following.take_if(|(height, _)| is_idle && *height < state.height());
+        let room = (left > 0)
+            .then(|| Room::of(&self.table, &self.store, state, self.keeping.flatten()))
+            .transpose()?;
+        self.shed(room.as_ref().filter(|_| is_new).map_or(0, Room::excess));
+        let due = self.table.due(height, if room.as_ref().is_some_and(Room::is_pressed) { 0 } else { left });
+        let group_weight =
+            if self.keeping.is_some() { units.step_weight / GROUPS_PER_STEP_OF_CHUNK } else { 0 };
+        let base = held.tree().clone();
+        let mut piece =
+            Piece { work: self, units, height, held, base, shelf, group_weight, weight: 0, bytes: 0 };
+        let is_idle = match room {
+            _ if !due.is_empty() => piece.level(state.tree(), &due, left).map(|()| false)?,
+            Some(room) => piece.stage_early(migration, &room)?,
+            None => piece.stage(state, migration)?,
+        };
+        if is_idle {
+            piece.flush().and_then(|()| piece.save())?;
+            // An earlier base would keep removed files on the disk for as long as the stager rests.
+            piece.work.following.take_if(|it| it.base.0 < height);
+        }
         Ok(if is_idle { Worked::Idle } else { Worked::Piece { weight: piece.weight, bytes: piece.bytes } })
     }
 
     /// Drops what blocks have passed, and all stretches while the sweep stands still.
     fn forget_passed(&mut self, state: &State, migration: &Migration) -> Result<(), Fault> {
         let position = migration.cursor.position().filter(|_| migration.progress.phase == Phase::Migrating);
-        let mut stretches =
-            position.map_or(&[][..], |(range, key)| self.table.stretches_from(range, key)).to_vec();
-        if let Some((first, (_, key))) = stretches.first_mut().zip(position) {
+        let passed =
+            position.map_or(self.table.stretches.len(), |(range, key)| self.table.passed(range, key));
+        let (mut stretches, begun) = (self.table.stretches[passed..].to_vec(), self.table.jobs.len());
+        if let Some((first, (range, key))) = stretches.first_mut().zip(position)
+            && (first.range, first.from()) < (range, key)
+        {
             *first = Arc::new(first.part(first.group_of(key)..first.groups.len()));
         }
         let open = migration.jobs.all().iter().map(|job| account_key(&job.account).0.to_vec());
@@ -149,6 +190,9 @@ impl Work {
             let turns = Turns(turns.from(&records::bookmark(state.tree(), &key)?).to_vec());
             jobs.insert(key, turns);
         }
+        if passed > 0 || jobs.len() < begun {
+            self.note_change(0);
+        }
         (self.table.stretches, self.table.jobs, self.is_published) = (stretches, jobs, false);
         self.table.merges = migration
             .merging(state.params().step_weight)
@@ -159,47 +203,93 @@ impl Work {
         self.lead = Lead::default();
         Ok(())
     }
+
+    /// Drops the last stretches, until they have taken so many bytes.
+    fn shed(&mut self, mut excess: u64) {
+        while excess > 0
+            && let Some(last) = self.table.stretches.pop()
+        {
+            excess = excess.saturating_sub(last.bytes);
+            self.note_change(0);
+        }
+    }
+
+    fn note_change(&mut self, weight: u64) {
+        (self.is_published, self.unsaved) = (false, Some(self.unsaved.unwrap_or(0) + weight));
+    }
 }
 
 /// One call's work.
 struct Piece<'a> {
     work: &'a mut Work,
     units: Units<'a>,
+    height: Height,
+    held: Base,
     base: Tree,
-    publish: &'a (dyn Fn(&Table) + Sync),
+    shelf: &'a Shelf,
+    /// The least weight of a group.
+    group_weight: u64,
     weight: u64,
     bytes: u64,
 }
 
 impl Piece<'_> {
-    /// Brings stretches up to date. That spares the block the work, and lets go of files that a commit has
-    /// removed. It starts with the last, since the next block is already at the first.
-    fn refresh(&mut self) -> Result<bool, Fault> {
-        while self.work.stale > 0 && self.weight < self.units.step_weight {
-            let (end, stretches) = (self.work.stale, &mut self.work.table.stretches);
-            self.work.stale = end.saturating_sub(REFRESHED_AT_ONCE);
-            let fresh = stretches[self.work.stale..end].par_iter().map(|stretch| {
-                (self.units.give_way)();
-                Stretch::clone(stretch).rebased(self.units, &self.base)
+    /// Brings the first of the `due` stretches level. That spares the block the work, and lets go of files that a commit
+    /// has removed. `tree` is the base, with the tiles that the store has in memory.
+    fn level(&mut self, tree: &Tree, due: &[usize], left: u64) -> Result<(), Fault> {
+        let (units, mut lost) = (self.units, Vec::new());
+        for batch in due.chunks(REFRESHED_AT_ONCE) {
+            if self.weight >= self.most_weight() || !lost.is_empty() {
+                break;
+            }
+            let fresh = batch.par_iter().map(|index| {
+                (units.give_way)();
+                let stretch = &self.work.table.stretches[*index];
+                let changes = stretch.changes(units.unit(), tree)?;
+                let is_wasteful = left >= BLOCKS_TO_RENEW && stretch.bytes > 2 * stretch.first_bytes;
+                if is_wasteful
+                    || changes.units.len() as u64 > stretch.sums().visited / REDONE_PART + FEW_REDONE
+                {
+                    return Ok(None);
+                }
+                (units.give_way)();
+                Stretch::clone(stretch).corrected(units, tree, changes)
             });
-            let fresh = fresh.collect::<Result<Vec<_>, Fault>>()?;
-            for (index, fresh) in (self.work.stale..end).zip(fresh).rev() {
-                let redone = fresh.as_ref().map_or(0, |it| it.redone() - stretches[index].redone());
-                self.weight += redone * weight::RANDOM_WRITE;
-                match fresh.filter(|it| it.redone() <= it.sums().visited / REDONE_PART + FEW_REDONE) {
-                    Some(fresh) => stretches[index] = Arc::new(fresh),
-                    None => stretches.truncate(index),
+            for (&index, fresh) in batch.iter().zip(fresh.collect::<Vec<Result<_, Fault>>>()) {
+                // If the fault was not in the stretch's files or its base's, converting it anew meets that too.
+                match fresh.inspect_err(|fault| self.work.store.reread_staged_file(&fault.to_string())) {
+                    Ok(Some(fresh)) => {
+                        self.work.table.stretches[index] = Arc::new(self.store_corrected(fresh)?)
+                    }
+                    Ok(None) | Err(_) => lost.push(index),
                 }
             }
         }
-        self.work.is_published = false;
-        self.flush()?;
-        Ok(false)
+        lost.sort();
+        for index in lost.into_iter().rev() {
+            let old = self.work.table.stretches.remove(index);
+            let extent = Extent { until: old.until.as_deref(), ..Extent::from(old.range, old.from()) };
+            let weight = 2 * old.sums().weight.max(units.step_weight);
+            self.store(Converted::new(units, &(self.height, self.held.clone()), extent, weight)?)?;
+        }
+        self.flush()
+    }
+
+    fn store_corrected(&mut self, stretch: Stretch) -> Result<Stretch, Fault> {
+        let mut stretch =
+            Stretch { base: self.base.clone(), held: self.held.clone(), level_at: self.height, ..stretch };
+        self.work.note_change(0);
+        if let redone @ 1.. = stretch.redone() {
+            let (bytes, seal) = self.write(&stretch.excerpt, &stretch.seal, redone * weight::RANDOM_WRITE)?;
+            (stretch.bytes, stretch.seal) = (stretch.bytes + bytes, seal);
+            stretch.groups.iter_mut().for_each(|group| group.redone = 0);
+        }
+        Ok(stretch)
     }
 
     /// Fills the first gaps, as far as the bounds allow. Says whether it did nothing.
     fn stage(&mut self, state: &State, migration: &Migration) -> Result<bool, Fault> {
-        let most_weight = u64::from(self.work.piece_steps).clamp(1, PIECE_STEPS) * self.units.step_weight;
+        let most_weight = self.most_weight();
         let (mut is_idle, mut urgent, rules) = (true, None, state.next_system()?.rules());
         while self.weight < most_weight / 2 && self.bytes < PIECE_BYTES / 2 {
             let frontier =
@@ -241,10 +331,36 @@ impl Piece<'_> {
             }
             is_idle = false;
         }
-        if is_idle || urgent.is_some() {
+        if urgent.is_some() {
             self.flush()?;
         }
         Ok(is_idle)
+    }
+
+    /// The same before H. It leaves out the large accounts of a fold, since one call would void a job.
+    fn stage_early(&mut self, migration: &Migration, room: &Room) -> Result<bool, Fault> {
+        let (table, ceiling) = (&self.work.table, migration.ceiling);
+        let staged = table.stretches_from(Range::Headers, &[]);
+        let cursor = match staged.last() {
+            Some(last) => self.units.unit().cursor_after(last.range, last.until.clone()),
+            None => Cursor::Headers(Vec::new()),
+        };
+        let sums = || staged.iter().fold(Sums::default(), |sums, it| sums + it.sums());
+        let is_wanted = ceiling
+            .steps
+            .is_none_or(|most| sums().weight / self.units.step_weight < u64::from(most) * CEILING_BLOCKS)
+            && ceiling.items.is_none_or(|most| sums().visited < most.saturating_mul(CEILING_BLOCKS));
+        let may_go_on =
+            is_wanted && room.left() > 0 && table.memory() < MEMORY_BYTES && !table.has_too_many_failures();
+        let Some((range, from)) = cursor.position().filter(|_| may_go_on) else {
+            return Ok(true);
+        };
+        // A byte that is written weighs one unit at least.
+        self.stretch(range, from, self.most_weight().min(room.left())).map(|()| false)
+    }
+
+    fn most_weight(&self) -> u64 {
+        u64::from(self.work.piece_steps).clamp(1, PIECE_STEPS) * self.units.step_weight
     }
 
     fn gap_in_giants(&self, state: &State) -> Result<Option<Gap>, Fault> {
@@ -269,33 +385,40 @@ impl Piece<'_> {
         let is_small = ahead.bytes < least && table.bytes() < 2 * least;
         let reserve = if is_small { 0 } else { room_to_migrate(ledger_bytes(&self.base)) + table.bytes() };
         let has_memory = table.memory() < MEMORY_BYTES || matches!(ahead.gap, Some(Gap::Turn { .. }));
-        Ok(is_wanted && has_memory && free > RESERVE_BYTES + reserve)
+        // Work that was lost goes before all that is staged behind it.
+        let is_lost = matches!(&ahead.gap, Some(Gap::Stretch(cursor))
+            if cursor.position().is_some_and(|(range, key)| table.passed(range, key) < table.stretches.len()));
+        Ok(is_wanted && free > RESERVE_BYTES && (is_lost || has_memory && free > RESERVE_BYTES + reserve))
     }
 
     fn stretch(&mut self, range: Range, from: &[u8], most_weight: u64) -> Result<(), Fault> {
         // A byte weighs one unit when it is read, and one when it is written.
         let learned = self.work.piece_weight.filter(|(last, _)| *last == range);
         let weight = learned.map_or(2 * PIECE_BYTES, |(_, weight)| weight).clamp(1, most_weight);
-        let (units, base) = (self.units, self.base.clone());
-        let convert = |from: &[u8]| Converted::new(units, &base, range, from, weight);
-        let following =
-            self.work.following.take().map(|(_, it)| it).filter(|it| it.range == range && it.from == from);
-        let converted = following.map_or_else(|| convert(from), Ok)?;
+        let (units, base) = (self.units, (self.height, self.held.clone()));
+        let until = self.work.table.gap_at(range, from).until.map(<[u8]>::to_vec);
+        let until = until.as_deref();
+        let convert =
+            |from: &[u8]| Converted::new(units, &base, Extent { until, ..Extent::from(range, from) }, weight);
+        let fits = |it: &Converted| it.range == range && it.from == from && it.is_within(until);
+        let converted = self.work.following.take().filter(fits).map_or_else(|| convert(from), Ok)?;
         // Storing keeps one core busy at most, so the others convert the next piece meanwhile. A fault in that
         // is ignored here, and reported when the piece is converted again.
-        let next = converted.pass.next.clone();
+        let next = converted.pass.next.clone().filter(|next| Some(&next[..]) != until);
         let (stored, following) = rayon::join(|| self.store(converted), || convert(&next?).ok());
-        self.work.following = self.work.base.as_ref().map(|(height, _)| *height).zip(following);
+        self.work.following = following;
         stored
     }
 
     fn store(&mut self, converted: Converted) -> Result<(), Fault> {
-        let mut stretch = Stretch::new(self.units.unit(), converted)?;
+        let mut stretch = Stretch::new(self.units.unit(), converted, self.group_weight)?;
         let weight = stretch.sums().weight;
-        (stretch.bytes, stretch.seal) = self.write(&stretch.excerpt, weight)?;
+        (stretch.bytes, stretch.seal) = self.write(&stretch.excerpt, &Seal::default(), weight)?;
+        stretch.first_bytes = stretch.bytes;
         let piece_weight = weight.saturating_mul(PIECE_BYTES) / stretch.bytes.max(1);
         self.work.piece_weight = Some((stretch.range, piece_weight));
-        self.work.table.stretches.push(Arc::new(stretch));
+        let place = self.work.table.passed(stretch.range, stretch.from());
+        self.work.table.stretches.insert(place, Arc::new(stretch));
         Ok(())
     }
 
@@ -305,7 +428,7 @@ impl Piece<'_> {
         self.flush_last_piece()?;
         self.weight += self.units.retry_weight(staged.weight);
         self.work.table.retries.insert(key, Arc::new(staged));
-        self.work.is_published = false;
+        self.work.note_change(0);
         Ok(())
     }
 
@@ -324,7 +447,7 @@ impl Piece<'_> {
             return Ok(());
         };
         let mut staged = StagedMerge::take(&shadow, from, self.units.step_weight)?;
-        (staged.bytes, staged.seal) = self.write(&staged.excerpt, staged.filed.weight)?;
+        (staged.bytes, staged.seal) = self.write(&staged.excerpt, &Seal::default(), staged.filed.weight)?;
         self.work.merged = Some(shadow.overlaid(&staged.excerpt)?);
         self.work.table.merges.push(Arc::new(staged));
         Ok(())
@@ -342,7 +465,8 @@ impl Piece<'_> {
         let turn = lead.beside(units, &base, (&key, &from), |ready| {
             let mut turn = StagedTurn::take(units, &shadow, &key, from.clone(), ready)?;
             // A block counts a turn as one step at most, and the rate of staging must agree.
-            (turn.bytes, turn.seal) = self.write(&turn.excerpt, turn.weight.min(units.step_weight))?;
+            (turn.bytes, turn.seal) =
+                self.write(&turn.excerpt, &Seal::default(), turn.weight.min(units.step_weight))?;
             Ok(turn)
         })?;
         self.work.lead = lead;
@@ -359,20 +483,33 @@ impl Piece<'_> {
         if self.weight == 0 { self.flush() } else { Ok(()) }
     }
 
-    fn write(&mut self, excerpt: &Excerpt, weight: u64) -> Result<(u64, Seal), Fault> {
+    fn write(&mut self, excerpt: &Excerpt, earlier: &Seal, weight: u64) -> Result<(u64, Seal), Fault> {
         self.flush_last_piece()?;
         (self.units.give_way)();
-        let (bytes, seal) = self.work.spool.write(excerpt, ledger_bytes(&self.base))?;
+        let (bytes, seal) = self.work.spool.write_after(excerpt, earlier, ledger_bytes(&self.base))?;
         (self.weight, self.bytes) = (self.weight + weight, self.bytes + bytes);
-        self.work.is_published = false;
+        self.work.note_change(weight);
         Ok((bytes, seal))
     }
 
     fn flush(&mut self) -> Result<(), Fault> {
         if !std::mem::replace(&mut self.work.is_published, true) {
             self.work.spool.sync()?;
-            (self.publish)(&self.work.table);
+            self.shelf.published.store(Arc::new(self.work.table.clone()));
         }
+        let Work { keeping, piece_steps, index_bytes, block_waits, unsaved, .. } = *self.work;
+        let steps = u64::from(piece_steps.min(SAVED_STEPS)) * (1 + index_bytes / INDEX_BYTES);
+        let due = steps * if block_waits { HURRIED_SAVES } else { 1 } * self.units.step_weight;
+        if keeping.is_none() || unsaved >= Some(due) { self.save() } else { Ok(()) }
+    }
+
+    /// Saves what is published, which is all.
+    fn save(&mut self) -> Result<(), Fault> {
+        if self.work.unsaved.take().is_some() && self.work.keeping.is_some() {
+            (self.units.give_way)();
+            self.work.index_bytes = self.work.table.save(&self.work.store, &self.base)?;
+        }
+        self.shelf.saved.store(self.shelf.published.load_full());
         Ok(())
     }
 }

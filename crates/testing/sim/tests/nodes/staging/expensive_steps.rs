@@ -5,7 +5,7 @@ use crate::fold::{STEP_WEIGHT, authorize_fold, before_a_fold};
 use std::time::Duration;
 use stepwise_node::{Work, recorded_halt};
 use stepwise_producer::Effort;
-use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate_from};
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate_unprepared};
 use stepwise_state::Disk;
 use stepwise_types::{
     Hash, Height, Phase, Protocol,
@@ -49,7 +49,7 @@ fn hold_up_stager(cluster: &Cluster, percent: u32, steps_in_budget: u32) {
 }
 
 fn simulate(test: impl AsyncFnOnce(&mut Cluster) + Send) {
-    simulate_from(genesis_of(12_000, 100_000_000, STEP_WEIGHT), Protocol::newest(), 4, 1, test);
+    simulate_unprepared(genesis_of(12_000, 100_000_000, STEP_WEIGHT), Protocol::newest(), 4, 1, test);
 }
 
 /// Node 3's work on a block, and the block's steps.
@@ -121,7 +121,7 @@ fn a_validator_whose_stager_is_held_up_in_a_fold_leaves_the_schedule_over_the_mi
 #[test]
 fn a_slow_validator_stages_the_first_step_of_a_fold_before_the_large_accounts() {
     for protocol in &Protocol::known()[2..] {
-        simulate_from(genesis_of(12_000, 100_000_000, STEP_WEIGHT), *protocol, 4, 1, async |cluster| {
+        simulate_unprepared(genesis_of(12_000, 100_000_000, STEP_WEIGHT), *protocol, 4, 1, async |cluster| {
             before_a_fold(cluster, &[600, 600]).await;
             model(cluster, OTHERS, USUAL, 3);
             model(cluster, &[3], HALF_SPEED_AND_NOISY, 3);
@@ -167,8 +167,7 @@ fn a_validator_that_waits_for_staging_after_damage_keeps_its_budget_and_catches_
 }
 
 #[test]
-#[should_panic(expected = "known issue: lost-staging")]
-fn known_issue_a_block_fits_the_budget_after_damage_to_what_was_reported() {
+fn a_block_fits_the_budget_after_damage_to_what_was_reported() {
     damage_after_a_report(fits_with_wait);
 }
 
@@ -279,35 +278,41 @@ fn a_fold_of_very_dear_steps_ends_in_time_beside_a_silent_liar() {
 fn longest_merge(items: u64) -> Duration {
     const SMALL_STEP: u64 = 8000;
     let mut longest = None;
-    simulate_from(genesis_of(200, 100_000_000, SMALL_STEP), Protocol::newest(), 4, 1, async |cluster| {
-        before_a_fold(cluster, &[]).await;
-        cluster.reach(authorize_fold(cluster, Ceiling::default()).await, ALL).await;
-        cluster.until("on v3", || cluster.phase(0) == Some(Phase::Finished)).await;
-        let sweeping = |weight: u64| BUDGET * weight as u32 / SMALL_STEP as u32;
-        for &index in ALL {
-            cluster.node(index).model_costs(move |effort| match effort {
-                Effort::Staging { weight, .. } => sweeping(weight),
-                Effort::Step { unstaged_weight } => sweeping(unstaged_weight + SMALL_STEP / 25),
-                _ => cost(effort, 1),
-            });
-        }
-        let (height, ceiling) = (cluster.held(0) + 9, Ceiling { steps: None, items: Some(items) });
-        let upgrade = Upgrade { ceiling, skip_trial: true, ..Upgrade::new(Hash::of(V4), height, 4) };
-        cluster.decide(Action::Upgrade(upgrade)).await;
-        cluster.node(0).govern(Message::Upload(V4.to_vec())).await.unwrap();
-        for parent in height..height + 300 {
-            cluster.reach(parent, &[0]).await;
-            let state = cluster.node(0).serving().unwrap();
-            assert_eq!(state.height(), parent);
-            let Some(migration) = state.system().open_migration() else { break };
-            if migration.is_filing() && migration.filing.as_ref().is_some_and(|it| it.waiting > 0) {
-                cluster.until("timed", || cluster.node(0).work(parent + 1).is_some()).await;
-                let work = cluster.node(0).work(parent + 1).unwrap();
-                longest = Some(work.total() + work.recovery).max(longest);
+    simulate_unprepared(
+        genesis_of(200, 100_000_000, SMALL_STEP),
+        Protocol::newest(),
+        4,
+        1,
+        async |cluster| {
+            before_a_fold(cluster, &[]).await;
+            cluster.reach(authorize_fold(cluster, Ceiling::default()).await, ALL).await;
+            cluster.until("on v3", || cluster.phase(0) == Some(Phase::Finished)).await;
+            let sweeping = |weight: u64| BUDGET * weight as u32 / SMALL_STEP as u32;
+            for &index in ALL {
+                cluster.node(index).model_costs(move |effort| match effort {
+                    Effort::Staging { weight, .. } => sweeping(weight),
+                    Effort::Step { unstaged_weight } => sweeping(unstaged_weight + SMALL_STEP / 25),
+                    _ => cost(effort, 1),
+                });
             }
-        }
-        assert_eq!(cluster.phase(0), Some(Phase::Finished));
-    });
+            let (height, ceiling) = (cluster.held(0) + 9, Ceiling { steps: None, items: Some(items) });
+            let upgrade = Upgrade { ceiling, skip_trial: true, ..Upgrade::new(Hash::of(V4), height, 4) };
+            cluster.decide(Action::Upgrade(upgrade)).await;
+            cluster.node(0).govern(Message::Upload(V4.to_vec())).await.unwrap();
+            for parent in height..height + 300 {
+                cluster.reach(parent, &[0]).await;
+                let state = cluster.node(0).serving().unwrap();
+                assert_eq!(state.height(), parent);
+                let Some(migration) = state.system().open_migration() else { break };
+                if migration.is_filing() && migration.filing.as_ref().is_some_and(|it| it.waiting > 0) {
+                    cluster.until("timed", || cluster.node(0).work(parent + 1).is_some()).await;
+                    let work = cluster.node(0).work(parent + 1).unwrap();
+                    longest = Some(work.total() + work.recovery).max(longest);
+                }
+            }
+            assert_eq!(cluster.phase(0), Some(Phase::Finished));
+        },
+    );
     longest.unwrap()
 }
 

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use stepwise_consensus::{Ancestors, App};
 use stepwise_node::Node;
 use stepwise_producer::Effort;
-use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate_from};
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate_unprepared};
 use stepwise_types::{Block, Hash, Height, Phase, Protocol, Seal};
 
 #[derive(Default)]
@@ -77,7 +77,7 @@ fn lie(
     check: impl FnOnce(&Cluster, Height, [Duration; 4]) + Send,
 ) {
     let genesis = genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT);
-    simulate_from(genesis, Protocol::newest(), 4, 31, async |cluster| {
+    simulate_unprepared(genesis, Protocol::newest(), 4, 31, async |cluster| {
         let plot = Arc::new(Mutex::new(Plot { extra_steps, ..Plot::default() }));
         let shared = plot.clone();
         cluster.crash(0).await;

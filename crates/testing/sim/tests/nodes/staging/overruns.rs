@@ -6,7 +6,7 @@ use super::{
 use std::time::Duration;
 use stepwise_node::{Halt, Limiter, recorded_halt};
 use stepwise_producer::Effort;
-use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from};
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_unprepared};
 use stepwise_state::Disk;
 use stepwise_types::{
     Height, Phase, Protocol,
@@ -79,7 +79,7 @@ fn make_steps_dear(cluster: &Cluster, percent: u32) {
 #[test]
 fn a_validator_that_was_cut_off_for_forty_blocks_replays_them_in_time_and_within_its_budget() {
     let genesis = genesis_of(220_000, 40 * STEP_WEIGHT, STEP_WEIGHT);
-    simulate_from(genesis, Protocol::newest(), 4, 31, async |cluster| {
+    simulate_unprepared(genesis, Protocol::newest(), 4, 31, async |cluster| {
         make_steps_dear(cluster, 600);
         let enactment = cluster.upgrade_at_full_pace().await;
         cluster.reach(enactment, ALL).await;
@@ -147,7 +147,7 @@ fn known_issue_a_restarted_validator_with_a_starved_stager_keeps_its_budget() {
     restart_with_a_starved_stager(fits_with_wait);
 }
 
-/// Its stager gets a twentieth of its time, for three block times.
+/// It has lost its staged files, and its stager gets a twentieth of its time for three block times.
 fn restart_with_a_starved_stager(check_longest: fn(Duration)) {
     migrate([100; 4], async |cluster, _| {
         cluster.decide(Action::Pace(Ceiling { steps: Some(12), items: None })).await;
@@ -155,6 +155,7 @@ fn restart_with_a_starved_stager(check_longest: fn(Duration)) {
         let next = cluster.held(3) + 1;
         cluster.pass(BLOCK_TIME * 5 / 6).await;
         cluster.crash(3).await;
+        cluster.sites[3].folders.state.remove(stepwise_state::SAVED_NAME).unwrap();
         cluster.start(3).await;
         let percent = |effort| if matches!(effort, Effort::Staging { .. }) { 2000 } else { 100 };
         cluster.node(3).model_costs(move |effort| cost(effort, percent(effort)));
@@ -180,7 +181,7 @@ fn known_issue_a_very_dear_step_that_a_validator_could_not_stage_fits_its_budget
 
 fn miss_dear_steps(check_longest: fn(Duration)) {
     let genesis = genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT);
-    simulate_from(genesis, Protocol::newest(), 4, 31, async |cluster| {
+    simulate_unprepared(genesis, Protocol::newest(), 4, 31, async |cluster| {
         make_steps_dear(cluster, 1800);
         let enactment = cluster.upgrade_at_full_pace().await;
         cluster.reach(enactment - 2, ALL).await;
@@ -215,8 +216,7 @@ fn a_validator_whose_disk_fails_for_two_block_times_keeps_its_budget() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: lost-staging")]
-fn known_issue_a_validator_that_restarts_after_its_report_keeps_its_budget() {
+fn a_validator_that_restarts_after_its_report_keeps_its_budget() {
     migrate([100; 4], async |cluster, enactment| {
         restart_after_report(cluster, enactment).await;
         fits_with_wait(longest_block(cluster, enactment).await);
@@ -261,7 +261,7 @@ fn a_slow_validator_whose_disk_is_nearly_full_keeps_its_budget() {
 /// Node 3 goes back to a backup from before a migration of so many accounts. Gives the time until it serves again.
 fn return_from_backup(accounts: u64) -> Duration {
     let mut took = Duration::MAX;
-    simulate_from(
+    simulate_unprepared(
         genesis_of(accounts, 40 * STEP_WEIGHT, STEP_WEIGHT),
         Protocol::newest(),
         4,
