@@ -118,7 +118,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [memory.md](decisions/memory.md) | The page cache holds the ledger, and tiles get only what it leaves over |
 | [one-pass.md](decisions/one-pass.md) | Give each call its turn at each account, in place of guessing and settling |
 | [no-forecasts.md](decisions/no-forecasts.md) | Give blocks fixed limits, and move the cursor by what validators report as staged |
-| [honest-weight.md](decisions/honest-weight.md) | One honest weight, and a capacity that operators choose (open in part) |
+| [honest-weight.md](decisions/honest-weight.md) | One honest weight, and a capacity that operators choose |
 | [reservations.md](decisions/reservations.md) | Make a 202 a reservation in a block of known weight |
 | [convert-once.md](decisions/convert-once.md) | End a chunk at a key, and the design of a saved second tree |
 | [saved-staging.md](decisions/saved-staging.md) | Convert from the upload on, keep that work level, and save it |
@@ -300,8 +300,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [newcomer-in-a-migration.md](bugs/budget/newcomer-in-a-migration.md) | A slow newcomer waits for staging before it has a seat (open) |
 | [own-commit-spoils-staging.md](bugs/budget/own-commit-spoils-staging.md) | A node's own commit can cost it all that it has staged |
 | [pace-under-churn.md](bugs/budget/pace-under-churn.md) | Constant restarts slow the sweep and payments more than they should |
-| [payday-backlog.md](bugs/budget/payday-backlog.md) | A backlog never drains beside a slow validator (open) |
-| [replay-after-sample.md](bugs/budget/replay-after-sample.md) | A returning validator passes its budget in the block after it has timed a download (open) |
+| [payday-backlog.md](bugs/budget/payday-backlog.md) | A backlog never drains beside a slow validator (a limit) |
+| [replay-after-sample.md](bugs/budget/replay-after-sample.md) | A returning validator passes its budget in the block after it has timed a download |
 | [replay-overruns-after-absence.md](bugs/budget/replay-overruns-after-absence.md) | Full blocks had too little margin on any machine (fixed for fast ones) |
 | [retry-behind-jobs.md](bugs/budget/retry-behind-jobs.md) | After a repair, large accounts kept a fold from being staged |
 | [seeds-of-the-new-pace.md](bugs/budget/seeds-of-the-new-pace.md) | What new seeds found in the new pace |

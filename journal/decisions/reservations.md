@@ -53,9 +53,21 @@ At the worst time the median call waited for 8 blocks and the slowest 11, where 
 
 Reading the finished code showed one more fault. A peer's label could backdate a call at the node that had accepted it, and so reorder that node's claims. Each claim now keeps its own node's time.
 
+## Blocks that fuses cut
+
+At first, accepted calls expired if every leader's fuse kept its blocks far below the limit. 0.8.0's margin of seven had covered blocks of a fifth.
+
+| Option | Verdict |
+|---|---|
+| A margin again | By arithmetic: blocks of a fifth run ten blocks' worth in a call's life, and a burst of that size must get its 202s. No room is left for a second member |
+| Size the parts by the last blocks | A flood is accepted before any block has been cut |
+| **The fuse keeps out no claimed call** | **Taken.** The proof above then needs nothing of a leader's speed. A 202 is promised on every machine, and the budget only on the minimum one |
+
+The shortest queues keep their places beside the claims, and shares shrink with blocks that are cut. Without that, floods kept other members' calls from a 202 for up to 50 blocks.
+
 ## What it costs
 
-- If leaders' fuses keep blocks far below their limit while a node is flooded, accepted calls expire. 0.8.0's margin of seven covered blocks of a fifth.
+- A leader below the minimum machine can pass its fuse, and its budget, for claimed calls.
 - In a backlog an accepted call can wait for 40 blocks. 0.8.0 promised about five, and queued far more.
 - On dozens of validators, a node that suddenly gets all the traffic queues part of it in the first block. It cannot know that the other nodes have not got as much. Those calls still run within two blocks.
 - A call with fewer than f + 3 blocks left is only queued, since f leaders could take nothing.

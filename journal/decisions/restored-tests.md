@@ -5,7 +5,7 @@ The numbers are those of the review that found them.
 | # | Test | State |
 |---|---|---|
 | 2 | The run with every feature | It also runs with its drawn costs, under every checker but `budget`. One [step that cannot be staged](../bugs/budget/step-that-cannot-be-staged.md) takes its block to 334 ms of 333 on some builds, so that check is `known_issue_a_very_dear_step_that_deletes_an_index_fits_the_budget` |
-| 3 | The simulator's excuses | A wrong clock, held-back blocks, congestion and a silent witness excuse no lost time, and only a halt for damage earns a download. **An overload still does,** since a machine whose every blocking call takes up to a block time falls behind. `known_issue_an_overloaded_machine_keeps_up` runs without that excuse, and 3 of its first 4 seeds fail |
+| 3 | The simulator's excuses | A wrong clock, held-back blocks, congestion and a silent witness excuse no lost time, and only a halt for damage earns a download. **An overload still does,** since a machine whose every blocking call takes up to a block time falls behind. That is a stalled machine: one durable commit can then take three budgets. `a_machine_whose_disk_stalls_falls_behind_only_while_that_lasts` shows that it loses time and nothing else |
 | 6 | No refusals in a migration with no fault | A simulated test demands it. `test_room.py` still asks again, since a slow machine meets [a known issue](../bugs/budget/slower-validator-overruns.md) |
 | 14 | The balancer | Restored: six saves and six audits, and `status` goes through it |
 | 15 | A thousand peers | Restored: the search for a state has 100 ms again, apart from the wait for later terms |

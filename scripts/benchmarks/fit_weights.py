@@ -32,12 +32,25 @@ STANDARD_WEIGHT = 99_000
 STANDARD = ("v1", "transfers")
 DEAREST = 1.2
 
+# The usual traffic has busy accounts. It should weigh no more than this a call, so that the default holds a payday.
+MIXED = ("v1", "mixed")
+MIXED_WEIGHT = 76_000
+
+# The fit aims lower, since the next measurement will differ.
+AIM = 1.08
+
+# Each kind is also judged without its signatures, since a scheduled call has none.
+UNSIGNED = " unsigned"
+
+# The cases that end in this read their entries from the disk, and also pay the second table.
+ON_DISK = " on disk"
+
 # Processors with AVX-512 IFMA check signatures four times as fast, and the table must be honest on both.
 IFMA_GAIN = 4
 
 # Each case has its ledger, the module that its first block enacts, and its kinds of call.
 CASES = {
-    "v1": ("v1", None, "transfers,mixed,hot,failing,missing,long-lived,opens"),
+    "v1": ("v1", None, "transfers,mixed,hot,failing,missing,long-lived,payment-ids,opens"),
     "v1 holds": ("v1", None, "holds,releases,memos,big-memos,escapes,padded"),
     "v1 to v2": ("v1", "marrow-v2", "transfers,mixed,failing,holds"),
     "v2.1": ("v2", "marrow-v2.1", "transfers,hot,batches,escapes"),
@@ -46,6 +59,8 @@ CASES = {
     "v4.1": ("v4", "marrow-v4.1", "transfers,hot,opens,holds,batches"),
     "large v1": ("large-v1", None, "holds,releases"),
     "large v2 to v3": ("large-v2", "marrow-v3", "transfers"),
+    "large v1 on disk": ("large-v1", None, "holds,releases"),
+    "large v2 to v3 on disk": ("large-v2", "marrow-v3", "transfers"),
 }
 
 Prices = dict[str, float]
@@ -53,15 +68,22 @@ Prices = dict[str, float]
 
 @dataclass(frozen=True)
 class Row:
-    """One call of a kind in a case, in its fastest block. Neighbours on a machine only ever add time."""
+    """One call of a kind in a case, in its median block."""
 
     name: tuple[str, str]
     usage: dict[str, float]
-    # Its microseconds on a processor without IFMA, and on one with it.
+    # Its time in standard transfers, on a processor without IFMA and on one with it. A shared machine's speed changes
+    # by the second, so each block is held against the standard one that ran just after it.
     times: tuple[float, float]
+    # What the second table adds.
+    disk_weight: float
 
     def weight(self, prices: Prices) -> float:
-        return sum(count * prices[name] for name, count in self.usage.items()) / 100
+        return self.disk_weight + weight_of(self.usage, prices)
+
+
+def weight_of(usage: dict[str, float], prices: Prices) -> float:
+    return sum(count * prices.get(name, 0) for name, count in usage.items()) / 100
 
 
 def prepare(folder: Path, program: Path, accounts: int) -> None:
@@ -82,9 +104,10 @@ def measure(folder: Path, cases: list[str], transfers: int) -> None:
     has_ifma = "avx512ifma" in Path("/proc/cpuinfo").read_text()
     for case in cases:
         ledger, module, kinds = CASES[case]
-        command = [str(RELEASE / "examples/block_costs"), ledger, ".", f"--kinds={kinds}"]
+        command = [str(RELEASE / "examples/block_costs"), ledger, ".", "--standard=v1", f"--kinds={kinds}"]
         # The ledger of large accounts has few, and a fold converts each only once.
-        size = transfers // 10 if case == "large v2 to v3" else transfers
+        size = transfers // 10 if case.startswith("large v2 to v3") else transfers
+        command += ["--on-disk"] if case.endswith(ON_DISK) else []
         command += [f"--transfers={size}", *([f"--code={MODULES / module}.wasm"] if module else [])]
         lines = subprocess.run(command, cwd=folder, check=True, stdout=subprocess.PIPE, text=True).stdout
         with (folder / "costs.jsonl").open("a") as costs:
@@ -92,29 +115,34 @@ def measure(folder: Path, cases: list[str], transfers: int) -> None:
                 print(json.dumps({"case": case, "has_ifma": has_ifma, **json.loads(line)}), file=costs)
 
 
-def read(folder: Path) -> dict[tuple[str, str], Row]:
+def times_of(block: dict[str, float], calls: int, has_ifma: bool) -> list[float]:
+    """A call's microseconds without IFMA, with it, and without its signature."""
+    slow = block["signatures_us"] * (IFMA_GAIN if has_ifma else 1)
+    return [(block["execution_us"] + signatures) / calls for signatures in (slow, slow / IFMA_GAIN, 0)]
+
+
+def read(folder: Path, disk_prices: Prices) -> dict[tuple[str, str], Row]:
     groups = defaultdict(list)
     for block in map(json.loads, (folder / "costs.jsonl").read_text().splitlines()):
-        calls = block["usage"]["calls"]
-        slow = block["signatures_us"] * (IFMA_GAIN if block["has_ifma"] else 1)
-        times = [(block["execution_us"] + signatures) / calls for signatures in (slow, slow / IFMA_GAIN)]
-        groups[block["case"], block["kind"]].append(
-            ({k: v / calls for k, v in block["usage"].items()}, times)
+        calls, case, kind = block["usage"]["calls"], block["case"], block["kind"]
+        usage = {name: count / calls for name, count in block["usage"].items()}
+        plain, wide, unsigned = times_of(block, calls, block["has_ifma"])
+        usual = times_of(block["standard"], block["standard"]["calls"], block["has_ifma"])
+        groups[case, kind].append((usage, (plain / usual[0], wide / usual[1])))
+        groups[case, kind + UNSIGNED].append(
+            (usage | {"signatures": 0}, (unsigned / usual[0], unsigned / usual[1]))
         )
-    return {
-        name: Row(
-            name,
-            {counter: median(usage[counter] for usage, _ in blocks) for counter in blocks[0][0]},
-            (min(times[0] for _, times in blocks), min(times[1] for _, times in blocks)),
-        )
-        for name, blocks in groups.items()
-    }
+    rows = {}
+    for name, blocks in groups.items():
+        usage = {counter: median(usage[counter] for usage, _ in blocks) for counter in blocks[0][0]}
+        times = (median(times[0] for _, times in blocks), median(times[1] for _, times in blocks))
+        rows[name] = Row(name, usage, times, weight_of(usage, disk_prices) * name[0].endswith(ON_DISK))
+    return rows
 
 
 def dearness(row: Row, standard: Row, prices: Prices) -> list[float]:
     """Its time for a unit of weight against the standard's, on each kind of processor."""
-    weights = standard.weight(prices) / row.weight(prices)
-    return [time / usual * weights for time, usual in zip(row.times, standard.times, strict=True)]
+    return [time * standard.weight(prices) / row.weight(prices) for time in row.times]
 
 
 def fit(rows: dict[tuple[str, str], Row], start: Prices) -> Prices:
@@ -123,9 +151,11 @@ def fit(rows: dict[tuple[str, str], Row], start: Prices) -> Prices:
     def loss(prices: Prices) -> float:
         logs = [math.log(max(dearness(row, rows[STANDARD], prices))) for row in rows.values()]
         off_standard = math.log(rows[STANDARD].weight(prices) / STANDARD_WEIGHT)
+        over_mixed = max(math.log(rows[MIXED].weight(prices) / MIXED_WEIGHT), 0)
         # What no block has measured keeps its price.
         drift = sum(math.log(prices[name] / start[name]) ** 2 for name in start)
-        return sum(it**2 + 300 * max(it - 0.08, 0) ** 2 for it in logs) + 30 * off_standard**2 + drift / 100
+        misfit = sum(it**2 + 300 * max(it - math.log(AIM), 0) ** 2 for it in logs)
+        return misfit + 300 * off_standard**2 + 400 * over_mixed**2 + drift / 20
 
     prices, step = dict(start), 0.5
     # Raising one price often pays only if another falls.
@@ -143,14 +173,14 @@ def fit(rows: dict[tuple[str, str], Row], start: Prices) -> Prices:
 
 def judge(rows: dict[tuple[str, str], Row], prices: Prices) -> bool:
     print(
-        "| Case | Kind | Weight | µs | Against the standard | The same with IFMA |\n|---|---|---|---|---|---|"
+        "| Case | Kind | Weight | Time in transfers | Against the standard | The same with IFMA |\n|---|---|---|---|---|---|"
     )
     for row in rows.values():
         plain, wide = dearness(row, rows[STANDARD], prices)
         cells = [
             *row.name,
             f"{row.weight(prices):,.0f}",
-            f"{row.times[0]:.1f}",
+            f"{row.times[1]:.2f}",
             f"{plain:.2f}",
             f"{wide:.2f}",
         ]
@@ -178,11 +208,13 @@ def main() -> int:
     if options.step == "measure":
         measure(options.folder, options.cases, options.transfers)
         return 0
-    table, rows = TABLE.read_text(), read(options.folder)
+    table, between, disk_table = TABLE.read_text().partition("DISK_PRICES")
     prices: Prices = {name: int(price) for name, price in PRICE.findall(table)}
+    rows = read(options.folder, {name: int(price) for name, price in PRICE.findall(disk_table)})
     if options.step == "fit":
         prices = fit(rows, prices)
-        TABLE.write_text(PRICE.sub(lambda found: f"    {found[1]}: {prices[found[1]]:_},", table))
+        table = PRICE.sub(lambda found: f"    {found[1]}: {prices[found[1]]:_},", table)
+        TABLE.write_text(table + between + disk_table)
     return 0 if judge(rows, prices) else 3
 
 

@@ -1,4 +1,4 @@
-# A backlog never drains beside a slow validator (open)
+# A backlog never drains beside a slow validator (a limit)
 
 **This is a machine below the minimum,** since [fixed limits](../../decisions/no-forecasts.md). Blocks hold the capacity whatever one validator does. That payday needs 28,000 calls a block, which take the half-speed machine 1.84 s: no order of work fits that in half of 2 s.
 
@@ -11,4 +11,7 @@ Waits grew to 210 s, and 120,000 payments never ran. The median machine used und
 **No order or pace can fix it.** If the usual traffic fills a validator's budget, a block with one more call passes that budget. So the backlog never shrinks, and once it is longer than a call's life, calls expire or blocks overrun.
 The node chooses the first, and says so: the simulated test demands that every call which expired had been told `queued`.
 
-**Test.** `known_issue_a_backlog_drains_beside_a_validator_at_half_speed`, on modelled machines with about those costs, and `known_issue_no_payment_of_a_payday_expires_beside_a_validator_at_half_speed`, on whole simulated nodes.
+**The simulator's payday shows the same by arithmetic.** It offers 1,200 calls in each of 12 blocks, which live for six. The last of those 14,400 runs in time only if 17 blocks hold 848 each, and 848 take the half-speed machine 678 ms of 666.
+
+**Tests.** In `sim/tests/nodes/overload/slow_validator.rs`, that payday runs three ways. With blocks that hold it, nothing expires, the half-speed machine overruns, and the others hear that it is below the minimum. With blocks that fit that machine, it keeps its budget, and only queued calls expire. A minimum machine loses neither.
+`a_backlog_drains_beside_a_machine_below_the_minimum_which_then_overruns` and `a_backlog_drains_beside_the_minimum_machine` show the same on 60 modelled machines.

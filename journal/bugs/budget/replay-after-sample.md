@@ -1,4 +1,4 @@
-# A returning validator passes its budget in the block after it has timed a download (open)
+# A returning validator passes its budget in the block after it has timed a download
 
 **How it showed.** On [the bad day](../../decisions/bad-day.md), at `ce8c239`, validators of the returning region spent 2,831, 2,747 and 2,486 ms on a replayed block, and waited for no staging.
 One more spent 2,273 ms on a block with no steps, for a reason that is not known. Nothing waited for these blocks, and all returned in time.
@@ -7,6 +7,8 @@ One more spent 2,273 ms on a block with no steps, for a reason that is not known
 In the first run, 42 such blocks had a median of 1,023 ms, and the other 1,990 replayed ones 598 ms. The sample ends with up to 192 requests open.
 We infer that their answers, and the checks of those that came, still take the cores while the block runs. Nobody profiled it.
 
-**Tried.** Since `ec82e77` the sample stops asking at its deadline, and waits for what it has asked. Neither of two runs then had an overrun on return. But one of three runs without it had none either, so this stays open. The change has no test of its own.
+**Tried.** Since `ec82e77` the sample stops asking at its deadline, and waits for what it has asked. Neither of two runs then had an overrun on return. One of three runs without it had none either, so the cause is still inferred.
 
-**Test.** `known_issue_a_replayed_block_keeps_the_budget_beside_the_other_work_of_a_return` gives the pace's model that rise in cost. It would not notice a fix of the sample, since no simulation charges processor time for traffic.
+**What is left is a stalled machine.** A replayed block has the same limit of weight as any other, whoever was present, and the minimum machine is timed with every signature unchecked. So a replay can overrun only if something takes over half of that machine, and the sample no longer runs beside a block.
+
+**Tests.** `a_sample_of_the_state_leaves_no_request_open` covers the fix. `a_replayed_block_keeps_the_budget_unless_its_machine_stalls_beyond_the_margin` shows both sides of the margin in the pace's model.

@@ -34,6 +34,8 @@ pub struct Draft {
     is_tracing: bool,
     /// The most honest weight of a proposal's calls.
     honest_room: u64,
+    /// The candidates that a proposal tries whatever the time.
+    owed: usize,
 }
 
 /// The result of a block.
@@ -106,6 +108,7 @@ impl Draft {
             stager: None,
             is_tracing: false,
             honest_room: u64::MAX,
+            owed: 0,
         })
     }
 
@@ -127,6 +130,11 @@ impl Draft {
     /// Why a call of the operators would not succeed in this block, if it would not. Nothing is kept.
     pub fn refusal_of(&self, call: &str) -> Result<Option<String>, Fault> {
         self.execution(self.last(), self.parent.header().time_ms, None)?.refusal_of(call)
+    }
+
+    /// Has a proposal try so many of its first candidates even if it is no longer in time.
+    pub fn owe(&mut self, candidates: usize) {
+        self.owed = candidates;
     }
 
     /// The state that it builds on.
@@ -297,7 +305,8 @@ impl Draft {
         let (steps, intact) = (self.leaving_room(steps, wanted), self.intact_stages());
         let stage = &intact[intact.partition_point(|stage| stage.steps <= steps) - 1];
         let census = self.census();
-        let mut execution = self.execution(stage, time_ms, census.as_deref())?.within(self.honest_room);
+        let mut execution =
+            self.execution(stage, time_ms, census.as_deref())?.within(self.honest_room, self.owed);
         let mut set_aside = Vec::new();
         stage.system.ration_demands(&mut governance);
         body.governance = due.map_or(Ok(Vec::new()), |share| execution.due(share))?;

@@ -55,7 +55,8 @@ impl<'a> Execution<'a> {
         let block = Block { height: parent.height() + 1, time_ms: schedules.time_ms };
         let inverse = stage.system.inverse(|hash| parent.compiled(hash))?;
         let logic = Logic { runtime, rules: stage.system.rules(), inverse, definers };
-        let mut calls = Calls::new(logic, stored, block, stage.call_weight(stored.conversion))?;
+        let room = stage.call_weight(stored.conversion).min(stage.system.valid_call_weight(parent.params()));
+        let mut calls = Calls::new(logic, stored, block, room)?;
         calls.tally.write_list = WriteList::of(&stage.system);
         calls.watch = Watch::new(parent, &stage.system)?;
         Ok(Self {
@@ -83,9 +84,9 @@ impl<'a> Execution<'a> {
         self
     }
 
-    /// Has a leader's block take calls of this honest weight at most.
-    pub fn within(mut self, honest_weight: u64) -> Self {
-        self.calls.tally.honest_room = honest_weight;
+    /// Has a leader's block take calls of this honest weight at most, and try the first `owed` whatever the time.
+    pub fn within(mut self, honest_weight: u64, owed: usize) -> Self {
+        (self.calls.tally.honest_room, self.intake.owed) = (honest_weight, owed);
         self
     }
 

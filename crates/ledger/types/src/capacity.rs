@@ -10,7 +10,10 @@ use utoipa::ToSchema;
 pub const STANDARD_TRANSFER: u64 = 100_000;
 
 /// The standard transfers that a block can be made to hold. Fewer leave no room for a long memo, and more would pass its bytes.
-pub const TRANSFERS_IN_BLOCK: RangeInclusive<u64> = 20..=250_000;
+pub const TRANSFERS_IN_BLOCK: RangeInclusive<u64> = 20..=400_000;
+
+/// A block has at least this much room for each of its standard transfers.
+pub const TRANSFER_BYTES_IN_BLOCK: u64 = 256;
 
 /// The cores that a new chain is sized for, unless its founders choose. They carry 6,666 transfers a second.
 pub const DEFAULT_CORES: u64 = 2;

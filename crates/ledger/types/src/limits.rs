@@ -13,7 +13,7 @@ pub const MAX_CODE_BYTES: usize = 2 << 20;
 pub const MAX_ERROR_BYTES: usize = 200;
 
 /// The encoded size of a block's transactions, under the protocol that allows the most.
-pub const MAX_TRANSACTIONS_BYTES: usize = 64 << 20;
+pub const MAX_TRANSACTIONS_BYTES: usize = 100 << 20;
 
 /// The encoded size of a block's governance messages. Transactions cannot use this share.
 pub const MAX_GOVERNANCE_BYTES: usize = 3 << 20;

@@ -30,7 +30,7 @@ pub struct Rules {
     pub shows_block: bool,
     /// The most that a block's transactions take when encoded.
     pub max_transactions_bytes: usize,
-    /// The weight of checking a transaction's signature, looking up its id and writing its receipt.
+    /// The weight of checking a transaction's signature, looking up its id and writing its receipt, until calls weigh honestly.
     pub transaction_weight: u64,
     /// A block may be stamped before its parent, when a quorum's clocks show the parent's stamp to be in the future.
     pub stamps_return: bool,
@@ -136,6 +136,8 @@ pub struct Rules {
     pub alternates_demands: bool,
     /// A block may hold calls of envelopes, and the state keeps the records of their payment ids.
     pub has_envelopes: bool,
+    /// Calls weigh what they cost, with their signatures, pages and reads from the disk, and a block holds its capacity at most.
+    pub weighs_honestly: bool,
 }
 
 impl Rules {
@@ -213,6 +215,7 @@ const PROTOCOL_1: Rules = Rules {
     ends_chunks_at_keys: false,
     alternates_demands: false,
     has_envelopes: false,
+    weighs_honestly: false,
 };
 
 /// Released with 0.5.0.
@@ -226,7 +229,7 @@ const PROTOCOL_2: Rules = Rules {
     corrects_conversions: true,
     checks_totals: true,
     shows_block: true,
-    max_transactions_bytes: crate::limits::MAX_TRANSACTIONS_BYTES,
+    max_transactions_bytes: 64 << 20,
     transaction_weight: 6_000,
     stamps_return: true,
     allowance_quarters: 4,
@@ -295,7 +298,7 @@ const PROTOCOL_5: Rules = Rules {
 /// Not released yet, so its rules and its fingerprint may still change.
 const PROTOCOL_6: Rules = Rules {
     version: 6,
-    fingerprint: "b87e841dbf204cb71b261fd528f74e8ccf87a2f6b0f63097821561851419b1f7",
+    fingerprint: "06040b0754085fa787fd208edd7f57ddc4b00dca70198b284a25ca171b463d0d",
     raises_itself: true,
     has_one_payment_identity: true,
     voids_twin_calls: true,
@@ -311,6 +314,8 @@ const PROTOCOL_6: Rules = Rules {
     has_envelopes: true,
     allowance_quarters: 64,
     fold_allowance_quarters: 64,
+    weighs_honestly: true,
+    max_transactions_bytes: crate::limits::MAX_TRANSACTIONS_BYTES,
     ..PROTOCOL_5
 };
 

@@ -29,6 +29,8 @@ pub struct Member {
     pub history: u64,
     /// The weight that its history entitles it to in a block.
     pub share: u64,
+    /// The same in a block of the size that leaders have lately built.
+    pub held_share: u64,
     /// The price that blocks have shown.
     ran: Option<u64>,
     /// The price that trials of its waiting calls have shown.

@@ -5,8 +5,10 @@ use std::{collections::BinaryHeap, sync::Arc};
 use stepwise_engine::Checked;
 use stepwise_types::{PublicKey, capacity::STANDARD_TRANSFER, limits::EXPIRY_WINDOW};
 
-/// The memory for clients' transactions. It holds about 730,000 transfers.
+/// The memory for clients' transactions. It holds about 730,000 transfers, and grows if those are under four blocks.
 pub const MAX_BYTES: u64 = 512 << 20;
+
+const LEAST_BLOCKS: u64 = 4;
 
 /// About the memory of one transfer.
 const TRANSFER_BYTES: u64 = 256 + OVERHEAD_BYTES;
@@ -14,7 +16,8 @@ const TRANSFER_BYTES: u64 = 256 + OVERHEAD_BYTES;
 impl Queue {
     /// The memory for clients' transactions. It holds no more transfers than could run before the furthest expiry.
     pub(crate) fn room(&self) -> u64 {
-        MAX_BYTES.min((self.size.weight / STANDARD_TRANSFER).saturating_mul(EXPIRY_WINDOW * TRANSFER_BYTES))
+        let block = (self.size.weight / STANDARD_TRANSFER).saturating_mul(TRANSFER_BYTES);
+        MAX_BYTES.clamp(block.saturating_mul(LEAST_BLOCKS), block.saturating_mul(EXPIRY_WINDOW))
     }
 
     /// Whether a new transaction of this member would be kept. It is cheap, so it comes before the signature.

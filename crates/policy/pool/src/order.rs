@@ -74,16 +74,28 @@ impl Queue {
         most: u64,
         can_run: CanRun<'_>,
     ) -> impl Iterator<Item = (&Arc<Checked>, u64)> + use<'_> {
+        self.offer(after, most, can_run).1
+    }
+
+    /// The same, after the number of its first calls that a leader owes however slow it is: those that nodes claim, and
+    /// the shortest queues' places beside them.
+    pub fn offer(
+        &self,
+        after: u64,
+        most: u64,
+        can_run: CanRun<'_>,
+    ) -> (usize, impl Iterator<Item = (&Arc<Checked>, u64)> + use<'_>) {
         let own = self.entries.range(after + 1..).map(|(_, entry)| entry);
         let calls = self.by_age(own.chain(self.copies.after(after)), can_run);
         let is_calm = calls.iter().map(|(_, charge)| charge).sum::<u64>() <= self.size.weight / 2
             && calls.iter().all(|(entry, _)| !entry.is_claimed && entry.claimants.is_empty());
-        let mut order = match is_calm {
-            true => calls.into_iter().map(|(entry, _)| entry).collect(),
+        let (owed, mut order) = match is_calm {
+            true => (0, calls.into_iter().map(|(entry, _)| entry).collect()),
             false => self.contend(calls, most),
         };
-        self.spread(&mut order);
-        order.into_iter().map(|entry| (&entry.checked, self.least_weight(entry)))
+        let (first, rest) = order.split_at_mut(owed);
+        [first, rest].into_iter().for_each(|part| self.spread(part));
+        (owed, order.into_iter().map(|entry| (&entry.checked, self.least_weight(entry))))
     }
 
     fn least_weight(&self, entry: &Entry) -> u64 {
@@ -103,14 +115,15 @@ impl Queue {
         calls
     }
 
-    /// The order of calls that may not all fit.
-    fn contend<'a>(&self, calls: Vec<Charged<'a>>, most: u64) -> Vec<&'a Entry> {
+    /// The order of calls that may not all fit, after the number that is owed.
+    fn contend<'a>(&self, calls: Vec<Charged<'a>>, most: u64) -> (usize, Vec<&'a Entry>) {
         let left = calls.into_iter().map(Some).collect();
         let mut picker = Picker { left, order: Vec::new(), spent: self.members.tally() };
         let claimed = self.pick_claimed(&mut picker);
         let mut sum: u64 = picker.order.iter().map(|it| self.least_weight(it)).sum();
         let (mut quiet, mut beyond) = (self.quiet(&picker).into_iter(), Vec::new());
         let (mut passed, mut quiet_sum, mut aged_sum) = (self.members.tally(), 0, claimed);
+        let mut owed = 0;
         for index in 0..picker.left.len() {
             // The two lines are mixed, so they keep their proportion in a block that ends early.
             while quiet_sum * (QUIET_DIVISOR - 1) <= aged_sum
@@ -119,11 +132,14 @@ impl Queue {
                 sum += picker.left[next].map_or(0, |(entry, _)| self.least_weight(entry));
                 quiet_sum += picker.pick(next);
             }
+            if index == 0 && claimed > 0 {
+                owed = picker.order.len();
+            }
             let Some((entry, charge)) = picker.left[index] else { continue };
             let before = picker.spent[entry.member] + passed[entry.member];
             let share = self.share(&self.members[entry.member]);
             if sum >= most {
-                return picker.order;
+                return (owed, picker.order);
             } else if before < share && before + charge <= share + LEEWAY {
                 aged_sum += picker.pick(index);
                 sum += self.least_weight(entry);
@@ -133,7 +149,7 @@ impl Queue {
             }
         }
         picker.pick_ranked(beyond, u64::MAX);
-        picker.order
+        (owed, picker.order)
     }
 
     /// A node that lies about its calls gains its equal part, and the part for what nodes carry. It cannot change the

@@ -91,6 +91,8 @@ pub struct Queue {
     pub(crate) carried: u64,
     /// A mean of that over the last calm blocks. It stands through an overload, so the nodes' figures add up to one block.
     pub(crate) usually_carried: u64,
+    /// The weight of the last block that had calls, or half of the figure before if that is more.
+    pub(crate) held: u64,
     pub(crate) was_full: bool,
     pub(crate) is_backlogged: bool,
     /// If memory has run out since the last block, the bytes for each unit of share that members were cut back to.
@@ -140,6 +142,9 @@ impl Queue {
         self.was_full = self.size.is_full(volume.weight());
         let is_calm = !self.was_full && !self.is_backlogged;
         self.carried = carried.max(self.carried / 2);
+        if !receipts.is_empty() {
+            self.held = volume.weight().max(self.held / 2);
+        }
         if is_calm && !receipts.is_empty() {
             self.usually_carried = (3 * carried.min(volume.weight()) + self.usually_carried) / 4;
         }

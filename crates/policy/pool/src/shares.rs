@@ -23,6 +23,9 @@ const EVEN_DIVISOR: u64 = 8;
 /// members in the order of arrival, and still confines a flood.
 const UNKNOWN_DIVISOR: u64 = 6;
 
+/// However little blocks hold, the members divide a whole one over this.
+const CUT_DIVISOR: u64 = 8;
+
 /// What one block holds.
 #[derive(Default)]
 pub struct Volume {
@@ -97,24 +100,30 @@ impl Queue {
     ///
     /// The shares of the usual members add up to more than a block, so a backlog that all have in proportion runs in the
     /// order of arrival. But one member gets at most half of the room that the usual traffic leaves.
+    ///
+    /// Blocks that leave a backlog and are not full have been cut by fuses, so the order divides only what they hold.
     pub(crate) fn divide(&mut self) {
-        let (block, least_blocks) = (self.size.weight, LEAST_BLOCKS * ONE_BLOCK);
+        let (limit, least_blocks) = (self.size.weight, LEAST_BLOCKS * ONE_BLOCK);
+        let is_cut = self.is_backlogged && !self.size.is_full(self.held);
+        let held = if is_cut { self.held.max(limit / CUT_DIVISOR) } else { limit };
         let usual = |member: &Member| part(member.history, ONE_BLOCK, self.calm_blocks.max(least_blocks));
         let total: u64 = self.members.all.iter().map(usual).sum();
-        let spare = block.saturating_sub(total);
-        let even = block / EVEN_DIVISOR / self.size.members.max(1) as u64;
-        for member in &mut self.members.all {
-            let share = part(usual(member), block, total.max(1)).min(usual(member) + spare / 2);
-            member.share = share + DEVIATIONS * share.isqrt() * STANDARD_TRANSFER.isqrt() + even;
+        let share = |usual: u64, block: u64| {
+            let share = part(usual, block, total.max(1)).min(usual + block.saturating_sub(total) / 2);
+            let even = block / EVEN_DIVISOR / self.size.members.max(1) as u64;
+            share + DEVIATIONS * share.isqrt() * STANDARD_TRANSFER.isqrt() + even
+        };
+        for member in self.members.all.iter_mut().chain([&mut self.members.stranger]) {
+            (member.share, member.held_share) = (share(usual(member), limit), share(usual(member), held));
         }
-        (self.members.stranger.share, self.spare) = (even, spare);
+        self.spare = limit.saturating_sub(total);
         self.doubt =
-            part(block / UNKNOWN_DIVISOR, least_blocks.saturating_sub(self.calm_blocks), least_blocks);
+            part(held / UNKNOWN_DIVISOR, least_blocks.saturating_sub(self.calm_blocks), least_blocks);
     }
 
     /// The weight of a member's calls that a block takes by their age.
     pub(crate) fn share(&self, member: &Member) -> u64 {
-        (member.share + self.doubt).max(1)
+        (member.held_share + self.doubt).max(1)
     }
 }
 

@@ -185,6 +185,11 @@ impl Node {
         self.in_block_order(0, u64::MAX, &|_| true).take(count).map(|(checked, _)| number(checked)).collect()
     }
 
+    /// What a leader takes whose fuse blows after so many calls.
+    fn before_fuse(&self, count: usize) -> Vec<u64> {
+        self.first(count.max(self.offer(0, u64::MAX, &|_| true).0))
+    }
+
     fn offered(&self) -> Vec<u64> {
         self.first(usize::MAX)
     }

@@ -60,6 +60,8 @@ pub struct Offer {
     pub governance: Vec<Message>,
     /// Transactions in order, with their signatures checked.
     pub transactions: Vec<Transaction>,
+    /// So many of the first have reserved places, and the fuse does not keep them out.
+    pub owed: usize,
     /// Those that arrive while the block is built.
     pub late: Option<Late>,
 }

@@ -108,7 +108,8 @@ impl Job {
 impl Ahead {
     fn build(mut self, offer: Offer, plan: &Plan, machine: &dyn Machine) -> Result<Outcome, Fault> {
         let steps = self.lead(plan, machine)?;
-        let Offer { time_ms, governance, transactions, late, .. } = offer;
+        let Offer { time_ms, governance, transactions, owed, late, .. } = offer;
+        self.draft.owe(owed);
         let late = iter::from_fn(move || {
             Some(Vec::from_iter(late.as_ref()?.try_iter().flatten())).filter(|batch| !batch.is_empty())
         });

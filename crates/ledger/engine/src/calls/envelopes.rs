@@ -144,6 +144,7 @@ impl Opened {
     #[inline]
     pub fn charge(&self, call: &Enclosed, outcome: &Outcome, usage: &mut Usage) {
         usage.call_bytes = self.unlisted_bytes(call) as u64;
+        usage.signatures = (usage.call_bytes > 0).into();
         if call.record_bytes == 0 {
             return;
         }

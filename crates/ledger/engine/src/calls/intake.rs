@@ -51,6 +51,8 @@ pub(crate) struct Intake {
     pub receipts: Vec<Receipt>,
     /// The honest weight of each.
     pub weights: Vec<u64>,
+    /// How many more a leader tries before it asks its clock.
+    pub owed: usize,
     /// Without the calls of envelopes.
     transaction_bytes: usize,
     payments: Payments,
@@ -121,7 +123,7 @@ struct Offer<'o, 't> {
 impl Intake {
     pub fn new() -> Self {
         let (receipts, weights, payments, has_run) = Default::default();
-        Self { receipts, weights, transaction_bytes: 0, payments, has_run }
+        Self { receipts, weights, owed: 0, transaction_bytes: 0, payments, has_run }
     }
 
     /// Offers transactions whose signatures hold, and gives each one's id and fate, as far as it gets. A follower
@@ -259,7 +261,7 @@ impl Payments {
 
 impl Offer<'_, '_> {
     fn is_in_time(&self) -> bool {
-        self.terms.in_time.is_none_or(|in_time| in_time())
+        self.intake.owed > 0 || self.terms.in_time.is_none_or(|in_time| in_time())
     }
 }
 
@@ -295,6 +297,7 @@ impl Gate for Offer<'_, '_> {
         let Candidate { transaction, id, payment, enclosed, fate } =
             self.candidates.next().expect("each call has one");
         let intake = &mut *self.intake;
+        intake.owed = intake.owed.saturating_sub(1);
         let fate = fate.and_then(|()| match ran {
             None if enclosed.is_some_and(|it| !tally.opened.may_take(&it)) => Err(LeftOut::Overtaken),
             None if enclosed.is_none() && intake.has_run(payment) => Err(LeftOut::Repeated),

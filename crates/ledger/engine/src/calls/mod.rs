@@ -141,7 +141,7 @@ pub(crate) type Ran = Result<Outcome, Deferred>;
 impl<'a> Calls<'a> {
     pub fn new(logic: Logic<'a>, stored: Stored<'a>, block: Block, room: u64) -> Result<Self, Fault> {
         Ok(Self {
-            tally: Tally::new(logic.rules, room),
+            tally: Tally::new(logic.rules, stored.tree, room),
             logic,
             ledger: Ledger::new(stored, block),
             watch: None,

@@ -23,6 +23,7 @@ use stepwise_vm::Signer;
 /// The block's calls so far.
 pub(crate) struct Tally {
     pub rules: &'static Rules,
+    table: weight::Table,
     /// Their weight.
     pub weight: u64,
     /// The most that they may weigh.
@@ -57,9 +58,10 @@ pub(super) enum Objection {
 }
 
 impl Tally {
-    pub fn new(rules: &'static Rules, room: u64) -> Self {
+    pub fn new(rules: &'static Rules, tree: &Tree, room: u64) -> Self {
         Self {
             rules,
+            table: weight::Table::new(rules, tree),
             weight: 0,
             room,
             usage: Usage::default(),
@@ -76,9 +78,10 @@ impl Tally {
         }
     }
 
-    /// About the weight that is left.
+    /// About the weight that is left for loading items, which weigh a third of their honest weight or less.
     pub fn left(&self) -> u64 {
-        (self.room - self.weight).min(self.honest_room - self.honest_weight)
+        let parts = if self.rules.weighs_honestly { 3 } else { 1 };
+        ((self.room - self.weight) / parts).min((self.honest_room - self.honest_weight) / 3)
     }
 
     /// Enters the block's next call, and takes its outcome. After an objection the tally is as it was.
@@ -107,6 +110,7 @@ impl Tally {
         });
         let mut usage = Usage {
             calls: 1,
+            signatures: matches!(call.signer, Signer::Member(_)).into(),
             call_bytes: call.text.len() as u64,
             outcomes: call.is_long_lived.into(),
             listed: listed.len() as u64,
@@ -114,7 +118,7 @@ impl Tally {
             ..trail.usage
         };
         call.enclosed.inspect(|enclosed| self.opened.charge(enclosed, outcome, &mut usage));
-        let (weight, honest_weight) = (usage.first_weight(self.rules), usage.at(&weight::PRICES));
+        let (weight, honest_weight) = self.table.weigh(&usage);
         if honest_weight > self.honest_room - self.honest_weight {
             return Ok(Err(Objection::TooHeavy(honest_weight)));
         }

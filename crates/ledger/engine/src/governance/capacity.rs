@@ -4,7 +4,9 @@ use crate::{Ending, Scheduled, System};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_types::{
     Height, Params,
-    capacity::{CapacityChange, STANDARD_TRANSFER, TRANSFERS_IN_BLOCK, block_weight_for},
+    capacity::{
+        CapacityChange, STANDARD_TRANSFER, TRANSFER_BYTES_IN_BLOCK, TRANSFERS_IN_BLOCK, block_weight_for,
+    },
 };
 
 /// What motions have done to the capacity.
@@ -34,7 +36,8 @@ impl System {
         let least = TRANSFERS_IN_BLOCK.start() * STANDARD_TRANSFER;
         let chosen =
             self.capacity.chosen.map_or(u64::MAX, |it| block_weight_for(it, block_time_ms).max(least));
-        self.block_weight.min(chosen).min(TRANSFERS_IN_BLOCK.end() * STANDARD_TRANSFER)
+        let by_bytes = self.rules().max_transactions_bytes as u64 / TRANSFER_BYTES_IN_BLOCK;
+        self.block_weight.min(chosen).min(by_bytes.min(*TRANSFERS_IN_BLOCK.end()) * STANDARD_TRANSFER)
     }
 
     /// The weight of four steps, of the size that they have now or will have after the open migration.

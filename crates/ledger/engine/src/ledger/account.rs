@@ -145,6 +145,13 @@ impl Account {
         self.header.is_old && self.header.obstacle.is_none() && stored.folds()
     }
 
+    /// The bytes of the entries that a fold has made for it.
+    #[inline]
+    pub(super) fn folded_bytes(&self) -> u64 {
+        let made = self.entries.iter().flat_map(|it| it.restructured.entries.iter());
+        made.map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+
     /// The place of an entry, which it loads if it must.
     pub(super) fn load(&mut self, stored: &Stored<'_>, sub_key: &[u8]) -> Result<u32, Fault> {
         if let Some(place) = self.place_of(sub_key) {

@@ -88,7 +88,8 @@ impl Trail {
                 self.bodies.truncate(start);
             }
         }
-        self.usage = Usage { header_writes: 0, entry_writes: 0, written_bytes: 0, ..self.usage };
+        self.usage =
+            Usage { header_writes: 0, new_headers: 0, entry_writes: 0, written_bytes: 0, ..self.usage };
     }
 
     /// The same for its charges too, so that it leaves no trace.
@@ -105,6 +106,7 @@ impl Trail {
         let slot = account.slot_mut(part);
         if !std::mem::replace(&mut slot.is_charged, true) {
             slot.count_load(part, stored.folds(), &mut self.usage);
+            self.usage.folded_bytes += if part.is_none() { account.folded_bytes() } else { 0 };
             self.steps.push(Step { account: number, part, change: Change::Charged });
         }
     }
@@ -139,6 +141,7 @@ impl<'a, R: Reach> View<'a, R> {
         let length = old.map(|old| old.len() as u32);
         steps.push(Step { account: number, part, change: Change::Wrote { was_written, length } });
         usage.written_bytes += bytes;
+        usage.new_headers += u64::from(part.is_none() && length.is_none());
         if !was_written {
             *if part.is_some() { &mut usage.entry_writes } else { &mut usage.header_writes } += 1;
             account.set_written(part, true);

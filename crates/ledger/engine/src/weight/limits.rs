@@ -51,6 +51,11 @@ impl State {
 }
 
 impl System {
+    /// The most that the capacity lets a valid block's calls weigh.
+    pub(crate) fn valid_call_weight(&self, params: &Params) -> u64 {
+        if self.rules().weighs_honestly { self.call_limit(params.block_time_ms) } else { u64::MAX }
+    }
+
     fn limits(&self, unit: Unit, params: &Params) -> Limits {
         Limits {
             calls: self.call_limit(params.block_time_ms),

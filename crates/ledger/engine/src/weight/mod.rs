@@ -1,18 +1,21 @@
 //! The weight table. It is protocol: weights come from content only, and every node must agree.
 //!
-//! A unit is about a nanosecond of one current server core. Weight bounds what a leader may ask of
-//! the others; it is the leader's own deadline that keeps an honest block inside the budget.
+//! A call's *honest* weight is its [`Usage`] at the [`PRICES`], which are fitted to its time. It limits a block from
+//! protocol 6 on, and an honest leader's before. The constants here weigh conversions and registers, and the calls of
+//! protocols 1 to 5.
 
 mod limits;
 mod prices;
+mod table;
 mod usage;
 
 pub use limits::Limits;
 pub use prices::PRICES;
+pub(crate) use table::Table;
 pub use usage::{Usage, least_of};
 
 use crate::{Fault, State};
-use stepwise_types::{Rules, governance::Ceiling};
+use stepwise_types::{Rules, capacity::STANDARD_TRANSFER, governance::Ceiling};
 
 /// Gas that weighs one unit.
 pub const GAS_PER_UNIT: u64 = 6;
@@ -80,12 +83,12 @@ pub const SMALL_ACCOUNT: u64 = 4_000_000;
 /// What an entry counts towards [`SMALL_ACCOUNT`] before it is converted, besides twice its bytes.
 pub const TYPICAL_ENTRY: u64 = 1_000;
 
-/// A plain transfer between two cold accounts, under the protocol that weighs it most.
+/// A plain transfer between two cold accounts, under protocol 1.
 pub const TYPICAL_TRANSACTION: u64 = 55_000;
 
 /// The weight of such a transfer under `rules`. A leader reserves this much for each candidate.
 pub fn of_typical_transaction(rules: &Rules) -> u64 {
-    rules.transaction_weight + 35_000
+    if rules.weighs_honestly { STANDARD_TRANSFER } else { rules.transaction_weight + 35_000 }
 }
 
 impl State {

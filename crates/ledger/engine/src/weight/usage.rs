@@ -13,6 +13,9 @@ macro_rules! counters {
         }
 
         impl Usage {
+            /// That of no call.
+            pub const NONE: Self = Self { $($name: 0,)* };
+
             /// Each counter, with its name.
             pub fn counters(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
                 [$((stringify!($name), self.$name)),*].into_iter()
@@ -35,8 +38,10 @@ macro_rules! counters {
 }
 
 counters! {
-    /// Calls, each with a signature, an id and a receipt.
+    /// Calls, each with an id and a receipt.
     calls,
+    /// The members' signatures on them.
+    signatures,
     /// The bytes of their texts.
     call_bytes,
     /// The gas of their logic.
@@ -49,6 +54,8 @@ counters! {
     read_bytes,
     /// Headers that were written.
     header_writes,
+    /// Those of them that are new.
+    new_headers,
     /// Entries that were written or deleted.
     entry_writes,
     /// The bytes of every write, also of a repeated one.
@@ -57,6 +64,8 @@ counters! {
     conversions,
     /// Accounts that were folded on access.
     folds,
+    /// The bytes of their entries.
+    folded_bytes,
     /// What the sweep would have weighed for both.
     converted,
     /// The weight of their reads of registers, and their effects on those.
@@ -90,8 +99,12 @@ impl Usage {
 pub fn least_of(transaction: &Transaction) -> u64 {
     /// No transfer's text needs more.
     const TRANSFER_BYTES: usize = 128;
+    /// A module takes at least about this much gas to read a byte.
+    const BYTE_GAS: u64 = 64;
+    let call_bytes = transaction.call.len().saturating_sub(TRANSFER_BYTES) as u64;
     let beyond = Usage {
-        call_bytes: transaction.call.len().saturating_sub(TRANSFER_BYTES) as u64,
+        call_bytes,
+        gas: BYTE_GAS * call_bytes,
         outcomes: (transaction.starts.is_some() && transaction.payment_key().is_none()).into(),
         ..Usage::default()
     };

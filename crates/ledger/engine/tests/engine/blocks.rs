@@ -5,10 +5,7 @@ use std::{
     sync::atomic::{AtomicU32, Ordering::Relaxed},
     time::Duration,
 };
-use stepwise_engine::{
-    ApplyError, Rejection,
-    weight::{TYPICAL_TRANSACTION, of_typical_transaction},
-};
+use stepwise_engine::{ApplyError, Rejection, weight::of_typical_transaction};
 use stepwise_fixtures::ledger::*;
 use stepwise_types::{
     Block, Hash, Nonce, Outcome, Params, Phase, Protocol, SecretKey, Transaction,
@@ -32,6 +29,7 @@ fn holding(chain: &Chain, transactions: Vec<Transaction>) -> Block {
 #[test]
 fn a_call_that_is_admitted_has_gas_left_to_run() {
     for mut chain in [Chain::new(&accounts(2, 0)), Chain::on_v2(&accounts(2, 0))] {
+        assert_eq!(chain.decide(Action::BlockWeight(50_000_000)), None);
         let padded =
             |zeros| json!({"transfer": {"from": "a0", "to": "a1", "amount": "0".repeat(zeros) + "1"}});
         let memo = "\u{1}".repeat(16_384);
@@ -268,10 +266,11 @@ fn calls_see_earlier_writes_though_their_items_were_read_ahead() {
     let messages = approvals(&chain.motion(Action::Call(add.to_string())), 0..3);
 
     let late = chain.state.draft().unwrap().propose(0, 0, messages.clone(), transactions.clone(), &|| false);
-    let late = late.unwrap().block;
+    let (last, late) = late.map(|it| (*it.applied.weights.last().unwrap(), it.block)).unwrap();
     let untimed = late.body.transactions.len();
     assert_eq!(late.body.transactions, transactions[..untimed]);
-    assert_eq!(late.header.weight / of_typical_transaction(chain.state.rules()), 500);
+    let least = 500 * of_typical_transaction(chain.state.rules());
+    assert!((least..least + last).contains(&late.header.weight), "{}", late.header.weight);
     // Past those, a block ends with the call in which its time runs out, and others can run it.
     let (mut draft, looks) = (chain.state.draft().unwrap(), AtomicU32::new(0));
     let in_time = || looks.fetch_add(1, Relaxed) < 100;
@@ -291,6 +290,9 @@ fn a_leader_that_is_out_of_time_takes_few_dear_calls() {
     let holds = Vec::from_iter((0..200).map(|id| chain.sign(&hold(id))));
     let late =
         chain.state.draft().unwrap().propose(0, 0, Vec::new(), holds.clone(), &|| false).unwrap().block;
-    assert!(!late.body.transactions.is_empty() && late.header.weight < 500 * TYPICAL_TRANSACTION);
+    assert!(
+        !late.body.transactions.is_empty()
+            && late.header.weight < 550 * of_typical_transaction(chain.state.rules())
+    );
     assert_eq!(chain.finalize(chain.propose(0, Vec::new(), holds).block), vec![Outcome::Succeeded; 200]);
 }

@@ -49,7 +49,7 @@ fn propose(chain: &mut Chain, capacity: u64, ready: u8) -> u64 {
 fn a_motion_changes_the_capacity_at_its_height_and_it_outlasts_a_change_of_the_block_time() {
     let mut chain = Chain::with_params(&[], Params::for_devnet(Duration::from_secs(6), 2));
     // The last is less than four steps weigh.
-    for capacity in [15_000, 4_500, 50] {
+    for capacity in [15_000, 50_000, 4_500, 50] {
         let (before, height) = (chain.state.capacity(), propose(&mut chain, capacity, 3));
         chain.idle_until(height - 2);
         assert_eq!(chain.state.capacity(), before);
@@ -73,7 +73,7 @@ fn a_motion_changes_the_capacity_at_its_height_and_it_outlasts_a_change_of_the_b
 fn a_change_of_the_capacity_can_be_refused_cancelled_or_lapse() {
     let mut chain = Chain::with_params(&[], Params::for_devnet(Duration::from_secs(6), 2));
     for (capacity, blocks, reason) in
-        [(3, 9, "from 4 to 41666"), (u64::MAX, 9, "from 4 to 41666"), (5_000, 2, "the notice is 5 blocks")]
+        [(3, 9, "from 4 to 66666"), (u64::MAX, 9, "from 4 to 66666"), (5_000, 2, "the notice is 5 blocks")]
     {
         let terms = CapacityChange { capacity, height: chain.state.height() + blocks };
         assert!(chain.decide(Action::Capacity(terms)).unwrap().contains(reason), "{capacity}");
@@ -93,23 +93,50 @@ fn a_change_of_the_capacity_can_be_refused_cancelled_or_lapse() {
 
 #[test]
 fn a_chain_keeps_the_capacity_of_its_cores_when_it_is_raised() {
-    for (cores, capacity) in [(2, 6_666), (8, 26_666), (64, 41_666)] {
+    // The last fills a block's bytes, of which protocol 6 has more.
+    for (cores, capacity, raised) in [(2, 6_666, 6_666), (8, 26_666, 26_666), (64, 43_690, 66_666)] {
         let protocol = Protocol::numbered(5).unwrap();
         let params = Params { protocol, ..Params::for_devnet(Duration::from_secs(6), cores) };
         let mut chain = Chain::with_params(&[], params);
         assert_eq!(chain.state.capacity(), capacity);
         chain.raise();
-        assert_eq!(chain.state.capacity(), capacity);
+        assert_eq!(chain.state.capacity(), raised);
     }
 }
 
-/// A lying leader ignores the limits, so only validity could stop it.
+/// A lying leader ignores the limits, so only validity stops it.
 #[test]
-#[should_panic(expected = "known issue: honest-weight")]
-fn known_issue_a_valid_block_holds_no_more_than_the_capacity() {
+fn a_valid_block_holds_no_more_than_the_capacity() {
     let mut chain = Chain::new(&accounts(400, 0));
     let flood = apart(&mut chain, 200);
     let (limit, proposal) = (chain.state.limits().calls, chain.propose(0, Vec::new(), flood));
     chain.finalize(proposal.block);
-    assert!(proposal.applied.calls_weight <= limit, "known issue: honest-weight");
+    assert!(proposal.applied.calls_weight <= limit);
+}
+
+#[test]
+fn from_protocol_6_on_a_block_beyond_the_capacity_is_invalid() {
+    for (version, most) in [(5, 400..=400), (6, 120..=134)] {
+        let protocol = Protocol::numbered(version).unwrap();
+        let founded = Params { protocol, ..Params::for_devnet(Duration::from_secs(6), 2) };
+        let mut chain = Chain::with_params(
+            &accounts(800, 0),
+            Params { block_weight: 40_000_000, step_weight: 10_000_000, ..founded },
+        );
+        if version == 6 {
+            let height = propose(&mut chain, 20, 3);
+            chain.idle_until(height - 1);
+        }
+        let flood = apart(&mut chain, 400);
+        let proposal = chain.propose(0, Vec::new(), flood.clone());
+        let taken = proposal.block.body.transactions.len();
+        assert!(most.contains(&taken), "{taken} under {protocol}");
+        assert_eq!(proposal.block.header.weight == proposal.applied.calls_weight, version == 6);
+
+        let mut beyond = proposal.block.clone();
+        beyond.body.transactions = flood;
+        let refusal = chain.state.draft().unwrap().apply(&beyond).err().map(|error| error.to_string());
+        assert_eq!(refusal.is_some_and(|it| it.contains("does not fit")), version == 6);
+        chain.finalize(proposal.block);
+    }
 }

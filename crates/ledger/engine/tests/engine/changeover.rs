@@ -26,6 +26,7 @@ fn in_euros(kuna: u64) -> u64 {
 /// A chain whose accounts have kuna, just before the cut-off.
 fn with_kuna(random: &mut SmallRng) -> (Chain, Vec<Account>) {
     let (mut chain, mut model) = (upgraded(&accounts(ACCOUNTS, 0), &[]), vec![Account::default(); ACCOUNTS]);
+    assert_eq!(chain.decide(Action::BlockWeight(50_000_000)), None);
     for currency in ["HRK", "EUR"] {
         let call =
             json!({"add_currency": {"currency": currency, "decimals": 2, "issuer": member().public()}});

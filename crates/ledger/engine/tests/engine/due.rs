@@ -1,10 +1,11 @@
 //! Scheduled calls: what a leader runs, and what a follower refuses.
 
 use serde_json::{Value, json};
-use stepwise_engine::{ApplyError, DueShare, weight::TYPICAL_TRANSACTION};
+use stepwise_engine::{ApplyError, DueShare, weight::of_typical_transaction};
 use stepwise_fixtures::ledger::{Account, Chain, accounts, release_hold, transfer};
 use stepwise_types::{
     Block, Outcome, Phase,
+    capacity::STANDARD_TRANSFER,
     due::Due,
     governance::{Action, Message},
 };
@@ -31,12 +32,17 @@ pub fn place_holds(chain: &mut Chain, count: u64) {
     assert!(chain.block(0, &Vec::from_iter((0..count).map(hold))).iter().all(|it| *it == Outcome::Succeeded));
 }
 
+/// A third more than a transfer weighs.
+fn ample(chain: &Chain) -> u64 {
+    of_typical_transaction(chain.state.rules()) * 55 / 41
+}
+
 /// A block with one step, so long after the cut-off, whose scheduled calls may weigh as much as `share` transfers.
 fn propose(chain: &mut Chain, after_ms: u64, share: u64, calls: &[Value]) -> Block {
     let (mut draft, calls) =
         (chain.state.draft().unwrap(), calls.iter().map(|call| chain.sign(call)).collect());
     draft.step().unwrap();
-    let share = Some(DueShare::of_weight(share * TYPICAL_TRANSACTION));
+    let share = Some(DueShare::of_weight(share * ample(chain)));
     let (time_ms, late) = (CUT_OFF_MS + after_ms, std::iter::empty());
     draft.propose_with_late(1, time_ms, Vec::new(), calls, late, (&|| true, share)).unwrap().block
 }
@@ -123,21 +129,37 @@ fn failing_calls_get_one_try_in_a_block_and_hold_up_nothing() {
 
 #[test]
 fn scheduled_calls_in_a_migration_equal_the_offline_run() {
-    let chain = &mut upgraded(&[accounts(300, 200), vec![("treasury".into(), 0, vec![])]].concat(), &[]);
+    assert_eq!(merges_in_a_migration(5, 60), 9);
+    // A merge's entries weigh more here, so two in a block need a larger share.
+    assert!(merges_in_a_migration(6, 300) >= 9);
+}
+
+/// Gives the merges that ran before the migration's end.
+fn merges_in_a_migration(protocol: u32, share: u64) -> u32 {
+    let accounts = [accounts(300, 200), vec![("treasury".into(), 0, vec![])]].concat();
+    let chain = &mut Chain::on_protocol(protocol, &accounts);
+    for module in ["marrow-v2", "marrow-v3", "marrow-v4"] {
+        chain.prepare(module);
+        assert_eq!(chain.sweep(), Phase::Finished);
+    }
+    if chain.state.rules().weighs_honestly {
+        assert_eq!(chain.decide(Action::BlockWeight(1000 * STANDARD_TRANSFER)), None);
+    }
     place_holds(chain, 40);
     chain.prepare("marrow-jobs");
     let mut passed = run(chain, 99, 5, &[json!({"merge": {"account": "a0", "into": "a1"}})]);
     while chain.phase() == Phase::Migrating {
-        passed.extend(run(chain, 99, 60, &[transfer("a50", "a0", 1)]));
+        passed.extend(run(chain, 99, share, &[transfer("a50", "a0", 1)]));
     }
     let total = |passed: &[(u8, u32)], schedule| {
         passed.iter().filter(|it| it.0 == schedule).map(|it| it.1).sum::<u32>()
     };
-    assert_eq!([EXPIRY, MERGES, FEES].map(|it| total(&passed, it)), [40, 9, 0]);
+    assert_eq!([EXPIRY, FEES].map(|it| total(&passed, it)), [40, 0]);
     assert!(passed.iter().any(|&(schedule, calls)| schedule == MERGES && calls > 1));
     while !run(chain, 99, 60, &[]).is_empty() {}
     assert_eq!(fees(chain), "260");
     assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
+    total(&passed, MERGES)
 }
 
 #[test]

@@ -369,7 +369,7 @@ fn the_records_of_a_job_are_pinned() {
 fn a_leader_that_is_out_of_time_converts_few_of_the_accounts_that_its_candidates_name() {
     let heavy = Vec::from_iter((0..2000).map(|index| (format!("a{index}"), 9, vec![1; 15])));
     let mut chain = before("marrow-v3", &heavy);
-    chain.decide(Action::BlockWeight(1_000_000_000));
+    chain.decide(Action::BlockWeight(4_000_000_000));
     let calls = (0..1000).map(|index| transfer(&format!("a{index}"), &format!("a{}", 1000 + index), 1));
     let candidates = Vec::from_iter(calls.map(|call| chain.sign(&call)));
     let late = chain.state.draft().unwrap().propose(0, 0, Vec::new(), candidates.clone(), &|| false).unwrap();

@@ -7,7 +7,14 @@ use stepwise_engine::{
 };
 use stepwise_fixtures::ledger::*;
 use stepwise_state::{Range, Store};
-use stepwise_types::{Genesis, Transaction};
+use stepwise_types::{Genesis, Params, Transaction, capacity::STANDARD_TRANSFER};
+
+fn roomy(accounts: &[Account]) -> Chain {
+    Chain::with_params(
+        accounts,
+        Params { block_weight: 400 * STANDARD_TRANSFER, ..*Chain::new(&[]).state.params() },
+    )
+}
 
 /// Founds the chain again, with other values in one range.
 fn padded(mut chain: Chain, range: Range, pad: impl Fn(Item<'_>) -> Option<Vec<u8>>) -> Chain {
@@ -38,7 +45,7 @@ fn a_leader_does_not_read_the_entries_of_all_its_candidates() {
     const HOLDS: usize = 4096;
     const BYTES: usize = 16 << 10;
     let pad = |_: Item<'_>| Some(item::entry_value(1, &[0; BYTES]));
-    let chain = &mut padded(Chain::new(&accounts(1, HOLDS)), Range::Entries, pad);
+    let chain = &mut padded(roomy(&accounts(1, HOLDS)), Range::Entries, pad);
     assert_eq!(chain.state.tree().items(Range::Entries, &[]).count(), HOLDS);
     let releases = (0..HOLDS as u64).map(|hold| chain.sign(&release_hold("a0", hold))).collect();
     let (calls, read) = build(chain, releases);
@@ -50,7 +57,7 @@ fn a_leader_does_not_read_the_entries_of_all_its_candidates() {
 fn a_leader_does_not_read_the_large_headers_of_all_its_candidates() {
     const ACCOUNTS: usize = 8192;
     const BYTES: usize = 32 << 10;
-    let chain = &mut padded(Chain::new(&accounts(ACCOUNTS, 0)), Range::Headers, |header| {
+    let chain = &mut padded(roomy(&accounts(ACCOUNTS, 0)), Range::Headers, |header| {
         (!header.is_settings()).then(|| item::header_value(1, 0, header.account().unwrap().0, &[0; BYTES]))
     });
     let pay = |payer| chain.sign(&transfer(&format!("a{payer}"), &format!("a{}", payer + 1), 1));

@@ -204,6 +204,7 @@ fn random_blocks_give_what_they_gave_in_0_8_0() {
 #[test]
 fn guards_give_the_serial_result() {
     let mut chain = Chain::on_v2(&accounts(60, 0));
+    assert_eq!(chain.decide(Action::BlockWeight(60_000_000)), None);
     let total: u64 = (0..60).map(|index| chain.balance(&format!("a{index}"))).sum();
     for runtime in ["marrow-v3", "marrow-v4"] {
         chain.prepare(runtime);

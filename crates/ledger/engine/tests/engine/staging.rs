@@ -436,7 +436,7 @@ fn one_owed_step_counts_as_staged_after_the_first_piece() {
 #[test]
 fn what_a_later_state_shows_of_accounts_without_entries_is_not_used_for_an_earlier_one() {
     let ledger = Vec::from_iter((0..ACCOUNTS).map(|index| (format!("a{index}"), 100, vec![5; index % 2])));
-    let mut follower = Follower::before("marrow-v3", &ledger, 1, Protocol::newest());
+    let mut follower = Follower::before("marrow-v3", &ledger, 6, Protocol::newest());
     let parent = follower.chain.state.clone();
     let releases = Vec::from_iter((0..ACCOUNTS).map(|index| release_hold(&format!("a{index}"), 0)));
     follower.block(0, &releases, |_| ());

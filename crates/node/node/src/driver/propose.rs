@@ -9,7 +9,7 @@ use crate::{
     clock::Clock,
     env::Env,
     life::Life,
-    pool::{Cursor, Messages, Pool},
+    pool::{Cursor, Messages, Offered, Pool},
     protocols::Protocols,
 };
 use std::{
@@ -95,7 +95,7 @@ impl Leader {
             .stamp(parent.rules().stamps_return);
         let cursor = self.cursor(&parent);
         let (asked_at, waiting) = (self.env.host.elapsed(), self.pool.waiting());
-        let (mut transactions, mut cursor) = self.pool.offer(cursor).await;
+        let Offered { mut transactions, owed, rest: mut cursor } = self.pool.offer(cursor).await;
         self.pool.ordering.observe(waiting, self.env.host.elapsed() - asked_at);
         if let Some(read) = read {
             self.reader.keep_read(&parent, read, &mut transactions).await;
@@ -107,8 +107,14 @@ impl Leader {
         // It comes last, so that it voids no motion that this block could pass.
         governance.extend(self.protocols.raise(&parent));
         let (sender, late) = mpsc::channel();
-        let offer =
-            Offer { parent: parent.header().hash(), time_ms, governance, transactions, late: Some(late) };
+        let offer = Offer {
+            parent: parent.header().hash(),
+            time_ms,
+            governance,
+            transactions,
+            owed,
+            late: Some(late),
+        };
         tokio::select! {
             biased;
             answer = self.jobs.ask(Request::Build(offer)) => match answer {
@@ -127,14 +133,16 @@ impl Leader {
     /// Reads for the calls that wait, if the block has to.
     async fn read_ahead(&self, parent: &State, read: Option<&mut Read>) -> Infallible {
         let Some(read) = read else { return pending().await };
-        self.reader.read_for(parent, read, || async { self.pool.offer(self.cursor(parent)).await.0 }).await
+        self.reader
+            .read_for(parent, read, || async { self.pool.offer(self.cursor(parent)).await.transactions })
+            .await
     }
 
     /// Passes on what reaches the pool after `cursor`, for as long as the block takes it.
     async fn pass_late(&self, mut cursor: Option<Cursor>, block: Sender<Vec<Transaction>>) -> Infallible {
         while let Some(from) = cursor {
             self.env.host.sleep(LATE_PAUSE).await;
-            let (batch, next) = self.pool.offer(from).await;
+            let Offered { transactions: batch, rest: next, .. } = self.pool.offer(from).await;
             cursor = next;
             if block.send(batch).is_err() {
                 break;

@@ -3,7 +3,7 @@
 use super::{
     intake::Intake,
     messages::Messages,
-    offer::{Cursor, OrderingCost},
+    offer::{Cursor, Offered, OrderingCost},
     outcomes::{OUTCOME_BYTES, Outcomes},
     owner::{Gauges, Owner},
     statuses::{Progress, Statuses},
@@ -23,7 +23,7 @@ use stepwise_chain::Epochs;
 use stepwise_engine::{Signatures, State};
 use stepwise_host::panics::contain;
 use stepwise_pool::Volume;
-use stepwise_types::{Hash, Height, Transaction};
+use stepwise_types::{Hash, Height};
 use tokio::sync::{Notify, oneshot, watch};
 
 /// Work for the owner.
@@ -82,9 +82,8 @@ impl Pool {
         self.statuses.lock().status(id, served)
     }
 
-    /// The transactions from `cursor` on, in order, with all that peers have sent so far. If it leaves none out, it
-    /// also gives the cursor for those that arrive later.
-    pub async fn offer(&self, cursor: Cursor) -> (Vec<Transaction>, Option<Cursor>) {
+    /// The transactions from `cursor` on, in order, with all that peers have sent so far.
+    pub async fn offer(&self, cursor: Cursor) -> Offered {
         self.ask(move |owner| owner.offer(cursor)).await.unwrap_or_default()
     }
 
@@ -209,7 +208,7 @@ mod tests {
             storage,
             names,
         });
-        let offered = async || pool.offer(Cursor::new(state.clone(), None)).await.0;
+        let offered = async || pool.offer(Cursor::new(state.clone(), None)).await.transactions;
         let test = async {
             for _ in 0..2 {
                 let (next, call) = (state.clone(), checked.clone());

@@ -24,7 +24,7 @@ mod waits;
 pub use handle::Pool;
 pub use keeper::Keeper;
 pub use messages::{MESSAGE_BATCH, Messages};
-pub use offer::Cursor;
+pub use offer::{Cursor, Offered};
 pub use outcomes::{OUTCOME_BYTES, OUTCOME_COUNT, Outcomes};
 pub use owner::Owner;
 pub use recall::recall_volumes;

@@ -26,6 +26,16 @@ impl Cursor {
     }
 }
 
+/// The transactions from a cursor on, in order.
+#[derive(Default)]
+pub struct Offered {
+    pub transactions: Vec<Transaction>,
+    /// So many of the first have places that nodes have reserved in this block.
+    pub owed: usize,
+    /// If none was left out, the cursor for those that arrive later.
+    pub rest: Option<Cursor>,
+}
+
 /// What a waiting transaction has added to the last two offers. In a long backlog an offer takes longer than a proposal
 /// may be late, so a leader starts that much earlier.
 pub struct OrderingCost(Mutex<[Duration; 2]>);
@@ -55,27 +65,27 @@ impl OrderingCost {
 }
 
 impl Owner {
-    pub(super) fn offer(&mut self, mut cursor: Cursor) -> (Vec<Transaction>, Option<Cursor>) {
+    pub(super) fn offer(&mut self, mut cursor: Cursor) -> Offered {
         while self.forwarded.count() > 0 {
             self.check_forwarded();
         }
         let can_follow = self.follows(&cursor.parent);
-        let order = self.queue.in_block_order(cursor.after, cursor.weight, &|checked| {
+        let (owed, order) = self.queue.offer(cursor.after, cursor.weight, &|checked| {
             can_follow(checked) && !cursor.void.is_some_and(|void| void.covers(checked))
         });
         drop(can_follow);
-        let mut offered = Vec::with_capacity(order.size_hint().0);
+        let mut transactions = Vec::with_capacity(order.size_hint().0);
         for (checked, weight) in order {
             if cursor.bytes < checked.encoded_size() {
-                return (offered, None);
+                return Offered { transactions, owed, rest: None };
             }
             cursor.bytes -= checked.encoded_size();
             cursor.weight = cursor.weight.saturating_sub(weight);
-            offered.push(Transaction::clone(checked));
+            transactions.push(Transaction::clone(checked));
             if cursor.weight == 0 {
-                return (offered, None);
+                return Offered { transactions, owed, rest: None };
             }
         }
-        (offered, Some(Cursor { after: self.queue.latest(), ..cursor }))
+        Offered { transactions, owed, rest: Some(Cursor { after: self.queue.latest(), ..cursor }) }
     }
 }

@@ -61,7 +61,7 @@ fn longest_refusal_beside(flooders: u64, outage_blocks: usize, calm_blocks: usiz
     let (mut queue, mut numbers, mut flood) = (queue_among(4), 0.., Vec::new());
     queue.restart_after(TRAFFIC * 3 / 4, |number| 1 + ((number * 7919 % 233) as u8 >> (number % 6)));
     (0..calm_blocks).for_each(|_| drop(queue.run([])));
-    queue.expect(BlockSize { validators: 4, ..blocks_of(TRAFFIC) });
+    queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
     let (mut others, mut longest) = (Vec::new(), 0);
     for blocks in iter::once(1 + outage_blocks).chain([1; 99]) {
         let height = queue.height();
@@ -209,7 +209,7 @@ fn longest_refusal_of_few(
 fn old_floods_do_not_keep_out_a_member_that_sends_less() {
     const TAKEN: usize = 200;
     let (mut queue, mut numbers, mut flood) = (queue_among(4), 0.., Vec::new());
-    queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TAKEN) });
+    queue.expect(BlockSize { validators: 4, ..blocks_of(TAKEN) });
     for _ in 0..100 {
         let height = queue.height();
         flood.retain(|(_, expires)| *expires >= height + 10);

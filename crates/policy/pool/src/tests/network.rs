@@ -94,8 +94,12 @@ impl Network {
         }
     }
 
-    /// Finalizes a block with room for so many `calls`, and gives how many it ran.
     fn block(&mut self, calls: usize) -> usize {
+        self.block_of(calls, calls)
+    }
+
+    /// Finalizes a block whose leader's fuse blows after so many `calls` of its `limit`, and gives how many it ran.
+    fn block_of(&mut self, calls: usize, limit: usize) -> usize {
         let (view, validators) = (self.height, self.nodes.len());
         let leader = view as usize % validators;
         self.forwarded = 0;
@@ -107,14 +111,15 @@ impl Network {
                 self.forwarded += 1;
             }
         }
-        let block = self.nodes[leader].in_block_order(0, calls as u64 * CALL_WEIGHT, &|_| true);
+        let (owed, block) = self.nodes[leader].offer(0, limit as u64 * CALL_WEIGHT, &|_| true);
+        let calls = calls.max(owed).min(limit);
         let block = block.take(if self.is_faulty { 0 } else { calls });
         let block = Vec::from_iter(block.map(|(checked, _)| checked.clone()));
         let (receipts, volume) = (receipts(&block), volume(&block));
         self.height += 1;
         for node in &mut self.nodes {
             node.finalized(self.height, &receipts, &volume, |_| false);
-            node.expect(BlockSize { time: self.block_time, validators, members: 600, ..blocks_of(calls) });
+            node.expect(BlockSize { time: self.block_time, validators, members: 600, ..blocks_of(limit) });
         }
         for checked in &block {
             let (member, sent, _) = self.open.remove(&number(checked)).expect("it runs once");
@@ -211,14 +216,13 @@ fn no_payment_expires_after_an_outage_of_60_nodes_with_no_room_to_spare() {
 /// Members that are not late can then fill every block by themselves. Clients send queued calls to other nodes.
 #[test]
 fn nothing_accepted_expires_while_blocks_hold_less_than_the_usual_traffic() {
-    let cases = [(4, 250, 400), (20, 250, 275), (4, 6000, 90), (20, 6000, 150)];
-    for (validators, block_ms, held) in cases {
+    let cases = [(4, 250, 400, 400), (20, 250, 275, 275), (4, 6000, 90, 275), (20, 6000, 150, 275)];
+    for (validators, block_ms, held, expected) in cases {
         let mut network = Network::with_block_time(validators, Duration::from_millis(block_ms));
-        network.block(held);
         for _ in 0..100 {
             network.send_usual(1);
             [15, 30, 39].into_iter().for_each(|blocks| network.resend_after(blocks));
-            network.block(held);
+            network.block_of(held, expected);
         }
         network.assert_no_accepted_call_expired();
     }
@@ -257,16 +261,15 @@ fn a_node_gains_little_by_calling_a_flood_overdue() {
     assert!(network.longest_wait(0..HONEST) <= 2);
 }
 
-/// Blocks hold under a quarter of the usual traffic, and 200 members flood every node.
+/// Blocks hold a fifth of what nodes expect, and 200 members flood every node.
 #[test]
 fn nothing_accepted_expires_when_many_flood_at_once() {
     for validators in [4, 60] {
         let mut network = Network::new(validators);
-        network.block(100);
         for _ in 0..55 {
             (STRANGER..STRANGER + 200).for_each(|member| network.send(member, 10, 50));
             network.send(0, 5, 50);
-            network.block(100);
+            network.block_of(100, 500);
         }
         network.assert_no_accepted_call_expired();
         assert!(network.longest_wait(0..1) <= 3);

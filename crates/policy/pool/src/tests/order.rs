@@ -204,14 +204,13 @@ fn a_leader_takes_the_news_that_a_copy_is_claimed_and_runs_it_before_older_ones(
     assert_eq!(queue.offered(), [2, 1]);
 }
 
-/// As when every leader's fuse blows, the node gets a fifth of an even share of each block.
+/// Every leader's fuse blows once it has taken a fifth of the node's even share of a block.
 #[test]
-#[should_panic(expected = "known issue: accepted calls expired")]
-fn known_issue_nothing_accepted_expires_while_blocks_hold_a_fifth_of_their_limit() {
+fn nothing_accepted_expires_while_blocks_hold_a_fifth_of_their_limit() {
     let mut queue = queue_among(4);
     (0..2000).for_each(|number| _ = queue.pay(0, number));
     while queue.count() > 0 {
-        let expired = queue.run(queue.offered().into_iter().take(CAPACITY / 20));
-        assert!(expired.is_empty(), "known issue: accepted calls expired");
+        let expired = queue.run(queue.before_fuse(CAPACITY / 20));
+        assert!(expired.is_empty(), "{expired:?}");
     }
 }

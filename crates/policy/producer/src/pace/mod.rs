@@ -16,7 +16,15 @@ pub use update::{Capacity, MAX_STEPS, Report, Staged, Update};
 use std::time::Duration;
 use stepwise_types::Params;
 
-/// A leader takes no further call once it has worked on its block for this long. The minimum machine never gets there.
+/// With this many unfinalized ancestors, a block is left empty.
+const MAX_LAG: u64 = 8;
+
+/// Whether a leader leaves its block empty, since so many of its `ancestors` are not final yet.
+pub fn stays_empty(ancestors: u64) -> bool {
+    ancestors >= MAX_LAG
+}
+
+/// A leader takes only calls with reserved places once it has worked on its block for this long. The minimum machine never gets there.
 pub fn fuse(params: &Params) -> Duration {
     params.budget() / 2
 }

@@ -5,7 +5,7 @@ use crate::{
     Answer, Disagreement, Job, Offer, Output, Request, Ticket,
     ahead::{Ahead, Screening, Unstaged},
     job::{Storing, Task},
-    pace::Plan,
+    pace::{Plan, stays_empty},
     staging::{Aim, Staging},
 };
 use std::{mem, sync::Arc, time::Duration};
@@ -15,9 +15,6 @@ use stepwise_types::{Block, Hash, Header, Phase, Seal};
 /// The stager goes by the committed state, so a block on a later one may wait in vain. After so many block times it
 /// is swept, since its parent may become final only with it.
 const UNCOMMITTED_PATIENCE: u32 = 4;
-
-/// With this many unfinalized ancestors, a block is left empty.
-const MAX_LAG: u64 = 8;
 
 impl Producer {
     /// Starts a job or answers a request, and says whether there was anything to do.
@@ -102,7 +99,7 @@ impl Producer {
         }
         let failed = self.count_proposal(parent.height() + 1);
         let mut plan = self.reports.plan(failed);
-        if parent.height() >= self.committed().map_or(0, State::height) + MAX_LAG {
+        if stays_empty(parent.height().saturating_sub(self.committed().map_or(0, State::height))) {
             (plan, offer.transactions, offer.late) = (Plan::Steps(0), Vec::new(), None);
         }
         self.start(Running::Building(ticket), Task::Build(ahead, offer, plan));

@@ -30,6 +30,7 @@ fn play(script: &str) -> String {
             ["leader", index] => network.lead(number(index) as usize),
             ["withhold"] => network.is_withheld = true,
             ["failed", count] => network.failed = number(count),
+            ["lag", blocks] => network.lag = number(blocks).into(),
             ["enact"] => network.is_enactment = true,
             ["await"] => network.is_awaited = true,
             [command @ ("run" | "warm"), count, waiting] => {
@@ -303,10 +304,10 @@ fn a_backlog_drains_beside_the_minimum_machine() {
     assert!(drains_within_the_budget(16));
 }
 
+/// Those calls take the slowest machine 1.74 s, where the minimum machine takes 1 s. No order of them changes that.
 #[test]
-#[should_panic(expected = "known issue: payday-backlog")]
-fn known_issue_a_backlog_drains_beside_a_validator_at_half_speed() {
-    assert!(drains_within_the_budget(31), "known issue: payday-backlog");
+fn a_backlog_drains_beside_a_machine_below_the_minimum_which_then_overruns() {
+    assert!(!drains_within_the_budget(31));
 }
 
 /// Adopting a step that builds an index takes 8 ms, so such steps could fill all of a block's planned time.
@@ -361,12 +362,19 @@ fn keeps_the_capacity(machines: &str, script: &str, calls: u32) {
 
 #[test]
 fn full_blocks_hold_55_000_calls_beside_an_absent_validator() {
-    keeps_the_capacity("4x100", "warm 19 90000 \n set 3 away \n warm 1 90000 \n warm 200 90000", 55_000);
+    let script =
+        "warm 19 90000 \n set 3 away \n warm 1 90000 \n warm 200 90000 \n expect replay_percent=..100";
+    keeps_the_capacity("4x100", script, 55_000);
 }
 
+/// The absent machine has half the others' speed. It keeps its budget if it is the minimum for so many calls, and at 200
+/// they take it 2.4 s however blocks are made.
 #[test]
 fn a_restarted_leaders_full_blocks_hold_55_000_calls() {
-    keeps_the_capacity("100 100 100 200", "warm 16 90000 \n set 3 away \n leader 0 \n warm 50 90000", 55_000);
+    for (machines, replay) in [("3x36 72", "..80"), ("100 100 100 200", "140..160")] {
+        let script = "warm 16 90000 \n set 3 away \n leader 0 \n warm 50 90000";
+        keeps_the_capacity(machines, &format!("{script} \n expect replay_percent={replay}"), 55_000);
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, time::Duration};
 use stepwise_producer::{
     Work,
-    pace::{Limiter, Next, Plan, Rate, Report, Reports, Staged, Standing, fuse, sweep_fuse},
+    pace::{Limiter, Next, Plan, Rate, Report, Reports, Staged, Standing, fuse, stays_empty, sweep_fuse},
 };
 use stepwise_types::{Hash, Height, Params, PublicKey};
 
@@ -89,6 +89,8 @@ pub struct Network {
     pub is_withheld: bool,
     /// The earlier proposals of each height.
     pub failed: u32,
+    /// The ancestors of each block that are not final.
+    pub lag: u64,
     enacted_at: Height,
     draws: u64,
 }
@@ -266,6 +268,7 @@ impl Network {
             is_awaited: false,
             is_withheld: false,
             failed: 0,
+            lag: 0,
             enacted_at: 1,
             draws: 0,
         }
@@ -339,6 +342,7 @@ impl Network {
             panic!("nobody has named a position")
         };
         let steps = if std::mem::take(&mut self.is_withheld) { 0 } else { steps };
+        let (steps, waiting) = if stays_empty(self.lag) { (0, 0) } else { (steps, waiting) };
         let leader = &self.machines[self.leader];
         let allowed = fuse(&params()) - leader.sweep(steps).min(sweep_fuse(&params()));
         let mut batches = (UNTIMED_CALLS..waiting.min(full)).step_by(16);

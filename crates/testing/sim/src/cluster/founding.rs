@@ -44,7 +44,7 @@ pub fn keys_of(validator: usize) -> Keys {
 
 /// Accounts "a0" to "a399".
 pub fn genesis_folder() -> (TempDir, Snapshot) {
-    // A block holds about 520 transfers between the same two accounts.
+    // A block holds about 100 transfers between the same two accounts.
     genesis_of(ACCOUNTS, 6_000_000, 1_000_000)
 }
 

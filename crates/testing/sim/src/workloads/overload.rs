@@ -7,7 +7,7 @@ use crate::{
 use stepwise_node::{Node, Refused, TransactionStatus};
 
 /// A transfer is padded with so many spaces, and then weighs about this much.
-const PADDING: usize = 5000;
+const PADDING: usize = 1490;
 const CALL_WEIGHT: u64 = 200_000;
 
 /// The flood lasts at least this many blocks, and each call may wait as many as this.

@@ -23,7 +23,7 @@ const VALIDATORS: usize = 16;
 
 /// About as many padded transfers as fill a block.
 const BLOCK: usize = 31;
-const PADDING: usize = 5000;
+const PADDING: usize = 1490;
 
 /// Clients that offer a refused or queued transfer to the next node, until it has 10 blocks left.
 #[derive(Default)]

@@ -48,7 +48,7 @@ fn a_leader_leaves_out_a_call_that_meets_a_bug() {
     let (odd, sound): (Vec<_>, Vec<_>) =
         transactions.iter().cloned().enumerate().partition(|it| is_odd(&it.0));
     let parent = chain.state.header().hash();
-    let offer = Offer { parent, time_ms: 1, governance: Vec::new(), transactions, late: None };
+    let offer = Offer { parent, time_ms: 1, governance: Vec::new(), transactions, owed: 0, late: None };
     let outputs = producer.settle(&Idle, Event::Asked(0, Request::Build(offer)));
     assert!(!outputs.iter().any(|it| matches!(it, Output::Fault(_))), "the leader halts");
     let built = outputs.into_iter().find_map(|it| match it {
@@ -82,7 +82,7 @@ fn a_leader_stops_at_half_the_budget_and_says_so() {
         let machine = Slow(chain.state.params().budget() / 100 * is_slow.into(), AtomicU32::new(0));
         let transactions = Vec::from_iter((0..3000).map(|_| chain.sign(&transfer("even", "other", 1))));
         let parent = chain.state.header().hash();
-        let offer = Offer { parent, time_ms: 1, governance: Vec::new(), transactions, late: None };
+        let offer = Offer { parent, time_ms: 1, governance: Vec::new(), transactions, owed: 0, late: None };
         let mut ask = |request| producer.settle(&machine, Event::Asked(0, request)).into_iter();
         let built = ask(Request::Build(offer)).find_map(|it| match it {
             Output::Answer(_, Answer::Built(built)) => Some(Arc::new(built.block)),
@@ -98,6 +98,23 @@ fn a_leader_stops_at_half_the_budget_and_says_so() {
         let (transactions, work) = stored.unwrap();
         assert_eq!((work.blew_fuse, transactions < 3000), (is_slow, is_slow), "{transactions}: {work:?}");
         assert!(transactions > 0 && work.execution <= chain.state.params().budget() * 6 / 10, "{work:?}");
+    }
+}
+
+#[test]
+fn a_leaders_fuse_keeps_out_no_call_with_a_reserved_place() {
+    for owed in [2000, 5000] {
+        let (mut chain, mut producer) = inconsistent();
+        let machine = Slow(chain.state.params().budget(), AtomicU32::new(0));
+        let transactions = Vec::from_iter((0..5500).map(|_| chain.sign(&transfer("even", "other", 1))));
+        let parent = chain.state.header().hash();
+        let offer = Offer { parent, time_ms: 1, governance: Vec::new(), transactions, owed, late: None };
+        let outputs = producer.settle(&machine, Event::Asked(0, Request::Build(offer)));
+        let taken = outputs.into_iter().find_map(|it| match it {
+            Output::Answer(_, Answer::Built(built)) => Some(built.block.body.transactions.len()),
+            _ => None,
+        });
+        assert_eq!(taken, Some(owed));
     }
 }
 

@@ -24,9 +24,11 @@ fn passed(scenario: Scenario) -> Record {
     record
 }
 
+/// Each of its disk's calls takes up to three budgets, and a block needs several. With that as its excuse it passes every
+/// checker, so it returns in time. Without, it has lost time and nothing else.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_overloaded_machine_keeps_up() {
+fn a_machine_whose_disk_stalls_falls_behind_only_while_that_lasts() {
+    let mut late_runs = 0;
     for usual in (0..8).map(calm) {
         let mut record = passed(Scenario {
             workloads: vec![
@@ -41,8 +43,10 @@ fn known_issue_an_overloaded_machine_keeps_up() {
         });
         record.logs.iter_mut().for_each(|log| log.faults.clear());
         let violations = check::judge(&record);
-        assert!(violations.is_empty(), "known issue: {violations:?}");
+        assert!(violations.iter().all(|it| it.checker == "budget"), "{violations:?}");
+        late_runs += violations.len();
     }
+    assert!(late_runs > 0, "no stall has cost any time");
 }
 
 #[test]

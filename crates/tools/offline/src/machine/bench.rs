@@ -8,12 +8,13 @@ use crate::{
     traffic::{SAMPLE_ACCOUNTS, Traffic},
 };
 use std::{
+    io,
     path::Path,
     time::{Duration, Instant},
 };
 use stepwise_chain::{History, Retention, Snapshot};
 use stepwise_engine::{State, weight::Usage};
-use stepwise_state::Store;
+use stepwise_state::{Disk, OsDisk, Store};
 use stepwise_types::{Outcome, Params, Transaction, governance::Ceiling};
 
 /// The calls of the small block that tells what a kind weighs.
@@ -25,7 +26,9 @@ pub struct Bench {
     store: Store,
     history: History,
     maker: Maker,
-    _folder: Folder,
+    /// Whether each block finds nothing but branches and headers in memory.
+    is_on_disk: bool,
+    folder: Folder,
 }
 
 /// What one block did, and what that took.
@@ -69,7 +72,12 @@ impl Bench {
         };
         state.compile_ahead()?;
         let history = History::open(folder.disk("history")?, Retention::default())?;
-        Ok(Self { state, store, history, maker, _folder: folder })
+        Ok(Self { state, store, history, maker, is_on_disk: false, folder })
+    }
+
+    /// Has later blocks read entries from the disk, as in a ledger that is larger than memory.
+    pub fn on_disk(self) -> Self {
+        Self { is_on_disk: true, ..self }
     }
 
     /// Runs a block that is not timed, as a node warms its caches and its heap at its start.
@@ -104,9 +112,13 @@ impl Bench {
         let (height, chain_id) = (self.state.height(), *self.state.chain_id());
         let calls: Vec<Transaction> = (0..calls).map(|_| self.maker.make(kind, height)).collect();
         let time_ms = self.state.header().time_ms + self.state.params().block_time_ms;
+        if self.is_on_disk {
+            self.uncache().map_err(Error::io("cannot empty the page cache"))?;
+        }
 
         let start = clock();
         let proposal = self.state.draft()?.propose(0, time_ms, Vec::new(), calls, &|| true)?;
+        self.maker.spares_giant |= !proposal.set_aside.is_empty();
         let (block, applied) = (proposal.block, proposal.applied);
         self.history.append(&block, &applied.receipts, None)?;
         self.store.commit_unsynced(applied.state.tree(), &[])?;
@@ -120,5 +132,15 @@ impl Bench {
         let succeeded = applied.receipts.iter().filter(|it| it.outcome == Outcome::Succeeded).count();
         self.state = applied.state;
         Ok(Cost { usage: applied.usage, succeeded, weight: applied.calls_weight, signatures, execution })
+    }
+
+    /// The store keeps the headers that it has used in its own memory.
+    fn uncache(&self) -> io::Result<()> {
+        let (disk, branches) = (OsDisk::new(self.folder.path().join("state")), self.store.branch_files());
+        for name in disk.list()?.iter().filter(|name| !branches.contains(name)) {
+            let file = disk.open_read_only(name)?;
+            file.uncache(0, file.size()?);
+        }
+        Ok(())
     }
 }

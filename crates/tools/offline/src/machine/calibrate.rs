@@ -266,8 +266,8 @@ mod tests {
         assert_eq!(slow_machine(None, None).block_weight, None);
         let mut chain = Chain::new();
         chain.block(Vec::new());
-        // A block holds 250,000 transfers at most.
-        assert_eq!(limits_of(&chain.save().await).unwrap(), (Duration::from_secs(20), 25_000_000_000));
+        // A block holds 400,000 transfers at most.
+        assert_eq!(limits_of(&chain.save().await).unwrap(), (Duration::from_secs(20), 40_000_000_000));
         assert!(limits_of(&chain.ledger.path).is_err());
     }
 

@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
 use std::collections::VecDeque;
-use stepwise_types::{Height, Nonce, Transaction};
+use stepwise_types::{Envelope, Height, Nonce, Transaction};
 
 /// What all the calls of a block are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -22,6 +22,8 @@ pub enum Kind {
     Missing,
     /// Transfers whose outcomes the state keeps.
     LongLived,
+    /// Transfers that each have a payment id.
+    PaymentIds,
     /// New accounts.
     Opens,
     /// New holds.
@@ -47,11 +49,19 @@ pub(super) struct Maker {
     /// The holds that it has placed and not released.
     placed: VecDeque<(Account, String)>,
     random: ChaCha8Rng,
+    /// Whether the largest account gets no call. No valid block has one while a fold converts it.
+    pub spares_giant: bool,
 }
 
 impl Maker {
     pub fn new(traffic: Traffic) -> Self {
-        Self { traffic, next: 0, placed: VecDeque::new(), random: ChaCha8Rng::seed_from_u64(1) }
+        Self {
+            traffic,
+            next: 0,
+            placed: VecDeque::new(),
+            random: ChaCha8Rng::seed_from_u64(1),
+            spares_giant: false,
+        }
     }
 
     /// An unsigned call for the block after `height`.
@@ -64,6 +74,12 @@ impl Maker {
                 expires: height + self.random.random_range(200..2_000),
                 ..call
             },
+            Kind::PaymentIds => {
+                let id = self.random.random::<u128>().to_string();
+                let envelope =
+                    Envelope::new(call.signer, None, call.expires, call.nonce, Some(id), [&*call.call]);
+                envelope.expect("one transfer fits").calls(None, call.signature).next().expect("it has one")
+            }
             _ => call,
         }
     }
@@ -71,10 +87,13 @@ impl Maker {
     fn call(&mut self, kind: Kind) -> (Account, String) {
         let id = self.random.random_range(1u64 << 40..1 << 60).to_string();
         let (from, id) = match kind {
-            Kind::Mixed => {
+            Kind::Mixed => loop {
                 let (call, accounts) = (self.traffic.next_call(), self.traffic.accounts());
-                return (accounts[call.sender()].clone(), call.to_json(accounts));
-            }
+                let text = call.to_json(accounts);
+                if !self.spares_giant || !text.contains(&self.traffic.sampled()[0].id) {
+                    return (accounts[call.sender()].clone(), text);
+                }
+            },
             Kind::Hot | Kind::Padded => (self.traffic.sampled()[1].clone(), id),
             Kind::Releases => self.placed.pop_front().unwrap_or_else(|| (self.cold(), id)),
             _ => (self.cold(), id),
@@ -92,7 +111,9 @@ impl Maker {
             Kind::Memos => hold(b"0123456789abcdef", 600),
             Kind::BigMemos => hold(b"0123456789abcdef", 16_000),
             Kind::Escapes => hold(b"\n\r\t\"\\", 16_000),
-            Kind::Transfers | Kind::LongLived | Kind::Mixed => transfer(&from.id, &self.cold().id, 1),
+            Kind::Transfers | Kind::LongLived | Kind::PaymentIds | Kind::Mixed => {
+                transfer(&from.id, &self.cold().id, 1)
+            }
             Kind::Hot => transfer(&from.id, &self.traffic.sampled()[2].id, 1),
             Kind::Padded => " ".repeat(30_000) + &transfer(&from.id, &self.traffic.sampled()[2].id, 1),
             Kind::Failing => transfer(&from.id, &self.cold().id, 1 << 62),

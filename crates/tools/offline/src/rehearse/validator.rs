@@ -185,7 +185,8 @@ impl Validator {
         staging += self.stage_until(slot, is_real_time)?;
 
         let time_ms = self.earliest_ms.max(parent.header().time_ms + self.state.params().block_time_ms);
-        let offer = Offer { parent: hash, time_ms, governance: demands(parent), transactions, late: None };
+        let offer =
+            Offer { parent: hash, time_ms, governance: demands(parent), transactions, owed: 0, late: None };
         let Answer::Built(built) = self.ask(Request::Build(offer))?.0 else { return Err(unserved()) };
         let Built { block, set_aside, bug, .. } = *built;
         bug.map_or(Ok(()), Err)?;

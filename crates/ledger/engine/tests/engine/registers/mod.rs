@@ -43,7 +43,7 @@ impl Run {
             proposed: BTreeMap::new(),
         };
         opening()
-            .chunks(70)
+            .chunks(35)
             .for_each(|calls| assert_eq!(run.block(0, calls), vec![Outcome::Succeeded; calls.len()]));
         run
     }

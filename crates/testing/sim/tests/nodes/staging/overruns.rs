@@ -3,7 +3,7 @@
 use super::{
     ALL, STEP_WEIGHT, assert_within_budget, catches_up, cost, fits_with_wait, migrate, model, steps_of, works,
 };
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 use stepwise_node::{Halt, Limiter, recorded_halt};
 use stepwise_producer::Effort;
 use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_unprepared};
@@ -303,9 +303,8 @@ fn a_restored_validator_returns_within_ten_short_blocks() {
 }
 
 /// Consensus delivers no later block until it has the last that the node has fetched.
-#[test]
-fn a_restarted_validator_that_votes_commits_each_block_as_it_comes() {
-    for seed in 0..240 {
+fn commits_each_block_as_it_comes(seeds: Range<u64>) {
+    for seed in seeds {
         simulate(seed, async |cluster| {
             cluster.sim.set_delay(Duration::from_millis(1)..=Duration::from_millis(20));
             cluster.reach(3, ALL).await;
@@ -320,5 +319,23 @@ fn a_restarted_validator_that_votes_commits_each_block_as_it_comes() {
                 assert!(behind < 2 || !cluster.node(3).health().voting, "seed {seed}");
             }
         });
+    }
+}
+
+/// Seeds 0 to 239, in parts that run side by side.
+mod a_restarted_validator_that_votes_commits_each_block_as_it_comes {
+    macro_rules! parts {
+        ($($name:ident = $first:literal),*) => {$(
+            #[test]
+            fn $name() {
+                super::commits_each_block_as_it_comes($first..$first + 20);
+            }
+        )*};
+    }
+
+    parts! {
+        from_seed_0 = 0, from_seed_20 = 20, from_seed_40 = 40, from_seed_60 = 60, from_seed_80 = 80, from_seed_100 = 100,
+        from_seed_120 = 120, from_seed_140 = 140, from_seed_160 = 160, from_seed_180 = 180, from_seed_200 = 200,
+        from_seed_220 = 220
     }
 }
