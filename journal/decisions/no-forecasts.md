@@ -46,3 +46,8 @@ None overran, and the slowest payment took 7.5 s. That is one run.
   That was one case of a kind. In seed 4 of `way-back`, blocks converted up to 13 steps that the reach had covered, and took 749 and 1,007 ms. Stepping through a repair's retries did not cure it.
   Running the steps before the slot measures all such work, so **positions and the splice are switched off** (`SPLICES` in `ahead.rs`) until a reach is exact.
 - **"A test of damage shows that no block waits."** Its blocks now count on all that the validator has reported, and the first after the damage takes 2,219 ms of 666. That is [lost staging](../bugs/budget/lost-staging.md).
+
+## The least steps of the old pace
+
+The model's cases once demanded up to 31 steps that cannot be staged, and 55 staged ones beside liars. Neither can return under these rules.
+Those 31 steps took three quarters of the budget on the machines that were present, where a full block may now take the minimum machine half. And 55 is a third of the common rate, which outruns an honest validator at a fifth of the speed: nobody can tell it from a liar.

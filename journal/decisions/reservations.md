@@ -65,6 +65,8 @@ At first, accepted calls expired if every leader's fuse kept its blocks far belo
 
 The shortest queues keep their places beside the claims, and shares shrink with blocks that are cut. Without that, floods kept other members' calls from a 202 for up to 50 blocks.
 
+One case of 0.8.0 still fails. With no calm block known, each member's share is a sixth of the limit, so one flood takes two thirds of a quarter, and busy members go without a 202 for 36 blocks. Shrinking the shares in proportion left it at 30 or 36, and cost five payments of an outage.
+
 ## What it costs
 
 - A leader below the minimum machine can pass its fuse, and its budget, for claimed calls.

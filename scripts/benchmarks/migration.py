@@ -108,7 +108,7 @@ def figures(report: Any) -> Iterator[str]:
             f"back {back} of {it['allowed_seconds']:.0f}"
         )
     yield (
-        f"overruns {report['over_budget_blocks']}, by 0.6.0's count {report['over_budget_with_waits']}; "
+        f"overruns {report['over_budget_with_waits']}; "
         f"lost {report['writes']['lost']}, wrong {report['writes']['wrong'] + report['reads']['wrong']}"
     )
 

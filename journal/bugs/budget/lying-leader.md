@@ -36,3 +36,10 @@ A cap of one slot's staging would only halve the wait, and would cost each migra
 
 A block's calls run before its signatures are checked, so a liar can have voters run forged calls. Checking first would not stop the waste. The liar could as well propose members' signed calls with a false root, and that block looks like an honest one until all of it has run.
 Either block is bounded by the block weight, is refused, and costs one view.
+
+## Since weight decides validity
+
+From protocol 6 on a liar's calls fit the capacity, so only its steps remain, and only those that the slowest validator has not converted ahead.
+
+**A way to close that, which is not built.** Each validator adds to its report the most steps that it will vote for: the lowest report that it has heard, with one slot of that validator's rate, or else the schedule. It keeps to what it has said, and a leader stays within a quorum's figures.
+A liar that tells voters less than the leader then fails no proposal, since the leader hears the voters' own figures. A lying leader needs f + 1 honest votes, and each of those has heard the slow validator. Beyond 64 validators, reports would have to reach more than the coming leaders.

@@ -8,13 +8,13 @@ use std::time::Duration;
 pub struct Charged {
     /// What the node told.
     pub spent: Spent,
-    /// Its work, and its wait for staging unless it was catching up.
+    /// Its work, and its wait for staging.
     pub time: Duration,
     /// How that compares with the budget.
     pub charge: Charge,
 }
 
-/// How a block stands to the budget. Release 0.6.0 counted all but the first as overruns.
+/// How a block stands to the budget. All but the first are over it, and only the last breaks a rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Charge {
     /// It fits, even with its wait.
@@ -49,7 +49,7 @@ pub fn charge(chain: &Chain, log: &Log, absences: &[Absence]) -> Vec<Charged> {
             (false, true) => Charge::CatchingUp,
             (false, false) => Charge::Overrun,
         };
-        Charged { spent, time, charge }
+        Charged { spent, time: whole, charge }
     };
     let mut blocks = Vec::from_iter(log.blocks.iter().map(charge));
     // A pause falls in one block, which is taken to be the slowest that it can explain.
@@ -60,9 +60,10 @@ pub fn charge(chain: &Chain, log: &Log, absences: &[Absence]) -> Vec<Charged> {
             FaultKind::UntimedPause => Duration::MAX,
             FaultKind::Outage | FaultKind::DataLoss => continue,
         };
-        let slow = blocks
-            .iter_mut()
-            .filter(|it| it.charge == Charge::Overrun && it.time - chain.budget(it.spent.height) <= longest);
+        let slow = blocks.iter_mut().filter(|it| {
+            it.charge == Charge::Overrun
+                && it.spent.work.saturating_sub(chain.budget(it.spent.height)) <= longest
+        });
         if let Some(block) = slow.filter(|it| is_in(absence, &it.spent)).max_by_key(|it| it.time) {
             block.charge = Charge::Paused;
         }

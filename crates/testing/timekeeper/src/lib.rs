@@ -2,7 +2,8 @@
 //!
 //! 1. All that a block's result waits for, apart from staging, fits the budget in every block, replayed ones too.
 //!    Only time in which the process was paused is taken off.
-//! 2. A wait for staging counts against the budget as well, except between a fault of that node and its catching up.
+//! 2. A wait for staging counts against the budget as well, always. It breaks no rule between a fault of that node and its
+//!    catching up.
 //! 3. A node has caught up within its absence plus [`RETURN_BLOCKS`] blocks, and the download if it lost its data.
 //! 4. While it stages a block that is final already, it neither votes nor answers.
 //! 5. Without a fault, it does not fall behind, unless faults keep away all who hold its next block.

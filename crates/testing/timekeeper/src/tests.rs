@@ -76,7 +76,7 @@ fn a_wait_after_a_fault_is_catching_up() {
     let Verdict { absences, blocks, breaches } = judge(&chain(50), &Story::restart(110).log());
     assert_eq!(breaches, []);
     assert_eq!((absences[0].caught_up, absences[0].allowed), (Some(seconds(110)), seconds(90)));
-    assert_eq!((blocks[10].charge, blocks[10].time), (Charge::CatchingUp, seconds(1)));
+    assert_eq!((blocks[10].charge, blocks[10].time), (Charge::CatchingUp, seconds(11)));
 }
 
 #[test]

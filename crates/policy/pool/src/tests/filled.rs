@@ -17,3 +17,10 @@ fn queue() -> Node {
 fn queue_among(validators: usize) -> Node {
     Node { others_fill_blocks: true, ..super::queue_among(validators) }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_flood_is_refused_before_busy_members_in_a_quarter_of_a_block() {
+    let longest = floods::longest_refusal_of_the_busy(4);
+    assert!(longest <= 2, "known issue: a payment was refused for {longest} blocks");
+}

@@ -209,7 +209,7 @@ fn longest_refusal_of_few(
 fn old_floods_do_not_keep_out_a_member_that_sends_less() {
     const TAKEN: usize = 200;
     let (mut queue, mut numbers, mut flood) = (queue_among(4), 0.., Vec::new());
-    queue.expect(BlockSize { validators: 4, ..blocks_of(TAKEN) });
+    queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TAKEN) });
     for _ in 0..100 {
         let height = queue.height();
         flood.retain(|(_, expires)| *expires >= height + 10);
@@ -226,9 +226,15 @@ fn old_floods_do_not_keep_out_a_member_that_sends_less() {
 /// Everybody resends what was refused, oldest first, until it has 10 blocks left.
 #[test]
 fn a_flood_is_refused_before_members_that_are_only_busy() {
+    let longest = longest_refusal_of_the_busy(1);
+    assert!(longest <= 2, "a payment was refused for {longest} blocks");
+}
+
+/// Blocks take one of so many `parts` of their limit from this node.
+pub(super) fn longest_refusal_of_the_busy(parts: usize) -> Height {
     const TAKEN: usize = 200;
     let (mut queue, mut numbers, mut longest) = (queue_among(4), 0.., 0);
-    queue.expect(BlockSize { validators: 4, ..blocks_of(TAKEN) });
+    queue.expect(BlockSize { validators: 4, ..blocks_of(parts * TAKEN) });
     let (mut flood, mut others) = (Vec::new(), Vec::new());
     for _ in 0..100 {
         let height = queue.height();
@@ -243,7 +249,7 @@ fn a_flood_is_refused_before_members_that_are_only_busy() {
         queue.take(TAKEN);
     }
     assert!(flood.len() > 10 * TAKEN, "the flood was taken");
-    assert!(longest <= 2, "a payment was refused for {longest} blocks");
+    longest
 }
 
 /// The flood is six times what blocks take of it, and its members hold equal shares.

@@ -106,8 +106,8 @@ impl Budget {
             let count = |charge| charged.iter().flatten().filter(|it| it.charge == charge).count();
             let [catching_up, paused, overruns] =
                 [Charge::CatchingUp, Charge::Paused, Charge::Overrun].map(count);
-            report.over_budget_with_waits += u64::from(catching_up + paused + overruns > 0);
-            report.over_budget_blocks += u64::from(paused + overruns > 0);
+            report.over_budget_blocks += u64::from(catching_up + paused + overruns > 0);
+            report.over_budget_with_waits = report.over_budget_blocks;
             report.excused.restaged_blocks += catching_up as u64;
             if paused > nodes.saturating_sub(quorum(nodes)).max(1) {
                 let ms = work_ms.iter().flatten().copied().fold(0.0, f64::max);
@@ -116,7 +116,7 @@ impl Budget {
                 );
                 report.fail(Check::Budget, detail);
             } else if overruns == 0 {
-                report.over_budget_explained += u64::from(paused > 0);
+                report.over_budget_explained += u64::from(catching_up + paused > 0);
                 report.excused.paused_blocks += paused as u64;
             }
         }

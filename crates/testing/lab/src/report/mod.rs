@@ -27,7 +27,7 @@ pub struct Report {
     pub items: Progress,
     /// Each migration that was open in a block of the run, in order.
     pub migrations: Vec<Migration>,
-    /// Wall time for a block, over every node and block. It has the wait for staging, unless the node was catching up.
+    /// Wall time for a block, over every node and block. It has the wait for staging.
     pub block_ms: Option<Spread>,
     /// The most that a node may spend on a block.
     pub budget_ms: u64,
@@ -35,7 +35,7 @@ pub struct Report {
     pub over_budget_blocks: u64,
     /// Those of them on which each slow node has an excuse.
     pub over_budget_explained: u64,
-    /// The blocks over the budget if the waits of nodes that were catching up count too, as they did in 0.6.0.
+    /// The same as `over_budget_blocks`, which left some waits out in 0.7.0 and 0.8.0.
     pub over_budget_with_waits: u64,
     /// Each time that a node came back from a fault.
     pub returns: Vec<Return>,

@@ -67,9 +67,6 @@ impl Report {
             if self.over_budget_explained > 0 {
                 budget += &format!(", {} of them excused", self.over_budget_explained);
             }
-            if self.over_budget_with_waits > self.over_budget_blocks {
-                budget += &format!("; {} with the waits of catching up", self.over_budget_with_waits);
-            }
             lines
                 .push(("Block time", format!("p50 {p50:.0} ms, p99 {p99:.0} ms, max {max:.0} ms; {budget}")));
         }

@@ -20,7 +20,7 @@ fn a_wait_for_staging_breaks_the_budget_unless_the_node_is_not_yet_back_from_a_f
     caught(after(|run| run.extra.extend(waits())), Check::Budget, "spent 1002 ms on block 3");
     caught(after(|run| run.extra.extend(waits().chain(away_until(2)))), Check::Budget, "spent 1002 ms");
     let report = after(|run| run.extra.extend(waits().chain(away_until(3))));
-    assert_eq!((report.passed, report.over_budget_blocks, report.over_budget_with_waits), (true, 0, 1));
+    assert_eq!((report.passed, report.over_budget_blocks, report.over_budget_with_waits), (true, 1, 1));
     assert_eq!(report.excused, Excused { restaged_blocks: 2, ..Excused::default() });
     assert!(report.to_string().contains("2 blocks that waited for staging"), "{report}");
 }
@@ -133,7 +133,7 @@ fn outage(node: &str) -> Option<Vec<Fault>> {
 fn once_faults_are_listed_only_a_listed_one_excuses_a_wait() {
     let report = returning(false, false, outage("two"));
     assert!(report.passed, "{report}");
-    assert_eq!((report.over_budget_blocks, report.over_budget_with_waits), (0, 1));
+    assert_eq!((report.over_budget_blocks, report.over_budget_with_waits), (1, 1));
     let back =
         Return { node: 1, height: 2, away_seconds: 0.5, back_seconds: Some(2.0), allowed_seconds: 30.5 };
     assert_eq!(report.returns, [back]);
