@@ -54,8 +54,8 @@ pub use migrate::{
     totals::{AssetChange, Money, Total, Totals},
 };
 pub use rehearse::{
-    BlockCost, DEFAULT_BLOCK_TIME, Outcomes, Reads, Rehearsal, RehearseOptions, Returned, TrialOutlook, Wait,
-    Writes, rehearse, unchecked_return,
+    BlockCost, DEFAULT_BLOCK_TIME, DiskOutlook, NamedDisk, OnDisk, Outcomes, Reads, Rehearsal,
+    RehearseOptions, Returned, TrialOutlook, Wait, Writes, rehearse, unchecked_return,
 };
 pub use verify::{
     Audit, CorrectionAudit, Enactment, EnactmentKind, Meaning, MigrationAudit, UNSEALED_BLOCKS,

@@ -1,6 +1,7 @@
 //! The live migration on a copy: the node's own block production and store, without the waits between blocks.
 
 mod calls;
+mod disk;
 mod machine;
 mod outlook;
 mod pool;
@@ -14,6 +15,7 @@ mod waits;
 mod way_back;
 
 pub(crate) use calls::{check_twins, twins};
+pub use disk::{DiskOutlook, NamedDisk, OnDisk};
 pub use report::{BlockCost, Outcomes, Reads, Rehearsal, Writes};
 pub use scheduled::Scheduled;
 pub use trial::TrialOutlook;
@@ -122,6 +124,9 @@ pub struct RehearseOptions {
     /// Where to keep scratch files, whose size it says at the start [default: beside the snapshot]
     #[arg(long, value_name = "DIR")]
     pub scratch: Option<PathBuf>,
+    /// The disk for which to predict.
+    #[command(flatten)]
+    pub disk: NamedDisk,
     /// Bounds each block's sweep.
     #[arg(skip)]
     pub ceiling: Ceiling,
@@ -213,6 +218,9 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     // Recorded calls that fail are a chain's true load.
     let idle = pool.idle_traffic().filter(|_| options.rate > 0);
     let kinds = kinds.chain(idle.map(|it| (FAILING_TRAFFIC.into(), it)));
+    let demands = Vec::from_iter(slots.iter().map(|slot| slot.demand));
+    let disk = DiskOutlook::of(&demands, peaks.staged_bytes, old.tree(), params.block_time(), options.disk);
+    let kinds = kinds.chain(disk.problem().map(|it| (disk::SLOW_DISK.into(), it)));
     let unaccepted =
         Vec::from_iter(kinds.filter_map(|(kind, it)| (!comparison.count(kind, 1)).then_some(it)));
 
@@ -286,6 +294,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         peak_rss_bytes: peaks.rss_bytes,
         disk_bytes_before: snapshot.store().disk_bytes(),
         peak_disk_bytes,
+        disk,
         costs,
         returned,
     };

@@ -34,6 +34,7 @@ pub struct Slot {
     pub converting: Duration,
     /// The rest of its time.
     pub calls: Duration,
+    pub demand: super::disk::Demand,
 }
 
 /// The projections of a [`Rehearsal`](super::Rehearsal).
@@ -135,7 +136,14 @@ mod tests {
         let slot = |block| {
             let calls = Duration::from_micros(20_000 * microseconds(block));
             let converting = converting_ms.map_or(params.block_time() - calls, Duration::from_millis);
-            Slot { arriving: 20_000, ran: 20_000, limit: Some(40_000), converting, calls }
+            Slot {
+                arriving: 20_000,
+                ran: 20_000,
+                limit: Some(40_000),
+                converting,
+                calls,
+                demand: Default::default(),
+            }
         };
         Outlook::of(&Vec::from_iter((0..40).map(slot)), &params)
     }

@@ -113,6 +113,8 @@ pub struct Rehearsal {
     pub disk_bytes_before: u64,
     /// A projection of the most that a validator holds, apart from its history from before H.
     pub peak_disk_bytes: u64,
+    /// What the upgrade needs of that disk beside room for the state.
+    pub disk: super::DiskOutlook,
     /// Every block, in order.
     pub costs: Vec<BlockCost>,
     /// The return that followed, if the upgrade was provisional.
@@ -335,6 +337,7 @@ impl fmt::Display for Rehearsal {
         }
         let [before, peak] = [self.disk_bytes_before, self.peak_disk_bytes].map(DecimalBytes);
         writeln!(f, "  disk         {before} before, {peak} at the peak")?;
+        self.disk.fmt(f)?;
         if let Some(bytes) = self.peak_rss_bytes {
             writeln!(f, "  memory       {} at the peak", DecimalBytes(bytes))?;
         }

@@ -1,11 +1,11 @@
 //! Drives the node's own block production, with every job in line and no peers. It decides nothing about a block.
 
-use super::{BlockCost, machine::Bench, outlook::Slot, pool::Pool, waits::demands};
+use super::{BlockCost, disk::Demand, machine::Bench, outlook::Slot, pool::Pool, waits::demands};
 use crate::{
     Error,
     ledger::{
         leash::{Lead, STRETCH_BYTES},
-        reader::Names,
+        reader::{Logic, Names},
     },
     meter::note,
     migrate::prediction::Prediction,
@@ -52,6 +52,8 @@ pub struct Validator {
 pub struct Peaks {
     pub disk_bytes: u64,
     pub block_bytes: u64,
+    /// All that the stager has written.
+    pub staged_bytes: u64,
     pub rss_bytes: Option<u64>,
 }
 
@@ -111,7 +113,9 @@ impl Validator {
     fn stage_until(&mut self, end: Duration, is_real_time: bool) -> Result<Duration, Error> {
         let start = self.bench.reading();
         while let Some(job) = self.staging.take_if(|_| self.bench.reading() < end) {
+            let before = self.stager.staged(&self.state).bytes;
             let done = self.bench.running(|| job.run(&self.bench));
+            self.peaks.staged_bytes += self.stager.staged(&self.state).bytes.saturating_sub(before);
             self.tell(Event::Done(done))?;
             self.catch_up()?;
         }
@@ -129,13 +133,14 @@ impl Validator {
         self.pool.admit(&parent, arriving)?;
         let Made { block, applied, set_aside, work, staging } =
             self.make(&parent, self.pool.offer(parent.rules().max_transactions_bytes), is_real_time)?;
-        let header = &block.header;
+        let (header, folds) = (&block.header, Logic::of_next_block(&parent)?.folds());
         self.slots.push(Slot {
             arriving: arrived,
             ran: applied.receipts.len() as u32,
             limit: (parent.limits().calls * applied.receipts.len() as u64).checked_div(applied.calls_weight),
             converting: staging + work.sweep,
             calls: work.total() - work.sweep,
+            demand: Demand::of(&block, [&parent, &applied.state], folds)?,
         });
         self.pool.settle(&block, &applied, set_aside)?;
 

@@ -29,6 +29,7 @@ fn options() -> RehearseOptions {
         ceiling: Ceiling { steps: None, items: Some(150) },
         accepted: Vec::new(),
         scratch: None,
+        disk: Default::default(),
     }
 }
 

@@ -116,6 +116,24 @@ fn an_invariant_over_entries_is_checked_again_after_a_payment_or_a_hold() {
 }
 
 #[test]
+fn a_fold_needs_more_reads_than_another_upgrade_and_fails_on_a_disk_that_lacks_them() {
+    let (ledger, fold) = (ledger(), module("marrow-v3"));
+    let v2 = ledger.root.path().join("v2");
+    assert!(migrate(&ledger.path, MARROW_V2, Default::default(), &v2).unwrap().passed);
+    let on = |path, code: &[u8], memory| {
+        let [disk_speed, disk_reads, memory] = [125, 1, memory].map(std::num::NonZeroU64::new);
+        let (disk, block_time) = (NamedDisk { disk_speed, disk_reads, memory }, Some(Duration::from_secs(6)));
+        let options = RehearseOptions { disk, block_time, rate: 8, ..options() };
+        rehearse(path, code, &options).unwrap()
+    };
+    let (plain, starved, cached) = (on(&ledger.path, MARROW_V2, 1), on(&v2, &fold, 1), on(&v2, &fold, 2));
+    let waits = [&plain, &starved, &cached].map(|it| it.disk.named.as_ref().unwrap().wait_blocks);
+    assert!(starved.disk.reads_per_second > 4 * plain.disk.reads_per_second.max(1), "{plain}{starved}");
+    assert!(waits[0] == 0 && waits[2] == 0 && cached.disk.staged_bytes > 0, "{plain}{cached}");
+    assert!(starved.problems.iter().any(|it| it.contains("payments would starve")), "{starved}");
+}
+
+#[test]
 fn calls_on_a_large_account_of_a_fold_are_compared() {
     let ledger = ledger_with_a_large_account();
     let v2 = ledger.root.path().join("v2");
