@@ -30,6 +30,12 @@ const RESTORED_BYTES: usize = CARD_BYTES + OVERHANG_BYTES;
 /// Between the calls of a run, up to this many cards stay listed.
 const KEPT_CARDS: i32 = 6;
 
+/// The same for queries, which write more.
+const USUAL_CARDS: usize = 12;
+
+/// A function marks this much behind a steady local at most.
+const STEADY_BYTES: u64 = 1024;
+
 /// The gas that was left when the host was called (64 bits), and what it has taken of that (64 bits).
 pub(crate) const PURSE: usize = 40 << 10;
 
@@ -62,6 +68,19 @@ pub(crate) fn drain(cards: &mut [u8], memory_bytes: usize, mut written: impl FnM
         flags[card] = 0;
         // The last card's range is moved back, so that all have one length and their copy is inlined.
         let start = (card * CARD_BYTES).min(memory_bytes - RESTORED_BYTES);
+        written(start..start + RESTORED_BYTES);
+    }
+}
+
+/// The same between the calls of a swift module, whose usual cards stay listed as in a run.
+#[inline]
+pub(crate) fn drain_rare(cards: &mut [u8], memory_bytes: usize, mut written: impl FnMut(Range<usize>)) {
+    let (length, list) = cards.split_first_chunk::<LIST_START>().expect("it has a page");
+    let Some(listed) = list[..2 * USUAL_CARDS].get(..u32::from_le_bytes(*length) as usize) else {
+        return drain(cards, memory_bytes, written);
+    };
+    for card in listed.as_chunks().0 {
+        let start = (usize::from(u16::from_le_bytes(*card)) * CARD_BYTES).min(memory_bytes - RESTORED_BYTES);
         written(start..start + RESTORED_BYTES);
     }
 }
@@ -115,12 +134,59 @@ pub(super) struct Marker {
     values: Values,
     /// The addresses and offset groups that every path to this instruction has marked.
     marked: BTreeSet<(u32, u64)>,
+    /// For each steady local, the highest offset of a store through it. All those are marked once it has its value.
+    ahead: BTreeMap<u32, u64>,
 }
 
 impl Marker {
     pub fn new(scratch: Scratch, memory_pages: usize) -> Self {
         let flags = in_cards(flags_start(memory_pages * PAGE_BYTES));
-        Self { scratch, flags, values: Values::default(), marked: BTreeSet::new() }
+        Self { scratch, flags, values: Values::default(), marked: BTreeSet::new(), ahead: BTreeMap::new() }
+    }
+
+    /// One that marks the stores through a *steady* local once, and not on each path. Such a local is a parameter that is
+    /// never set, or is set only before the first branch, as a frame's address is. It may mark what no store writes, and so
+    /// trap where the function would not. This adds the code for the function's start.
+    pub fn ahead<'a>(
+        mut self,
+        instructions: impl Iterator<Item = (&'a Operator<'a>, usize)> + Clone,
+        parameters: u32,
+        code: &mut InstructionSink,
+    ) -> Self {
+        let (mut is_steady, mut is_first_run) =
+            (BTreeMap::from_iter((0..parameters).map(|it| (it, true))), true);
+        for (operator, _) in instructions.clone() {
+            match *operator {
+                Operator::LocalGet { local_index } => _ = is_steady.entry(local_index).or_insert(false),
+                Operator::LocalSet { local_index } | Operator::LocalTee { local_index } => {
+                    is_steady.entry(local_index).and_modify(|it| *it = false).or_insert(is_first_run);
+                }
+                _ => is_first_run &= !super::body::ends_a_run(operator),
+            }
+        }
+        self.values.steady = is_steady.into_iter().filter_map(|(local, is)| is.then_some(local)).collect();
+        let mut values = Values { steady: self.values.steady.clone(), ..Values::default() };
+        for (operator, height) in instructions {
+            if let Some((local, offset)) = values.steady_address().zip(store_offset(operator))
+                && offset < STEADY_BYTES
+            {
+                self.ahead.entry(local).and_modify(|most| *most = offset.max(*most)).or_insert(offset);
+            }
+            values.step(operator, height);
+        }
+        (0..parameters).for_each(|local| self.mark_ahead(local, code));
+        self
+    }
+
+    fn mark_ahead(&self, local: u32, code: &mut InstructionSink) {
+        let Some(&most) = self.ahead.get(&local) else { return };
+        // The first mark's overhang covers small offsets. Otherwise there is one in each card up to the last store's.
+        for offset in
+            (0..most).step_by(CARD_BYTES).chain([most]).take(if most < GROUP_BYTES { 1 } else { usize::MAX })
+        {
+            code.local_get(local).i32_const(offset as i32).i32_add().i32_const(CARD_SHIFT).i32_shr_u();
+            self.mark_card(self.scratch.address, code.local_set(self.scratch.address));
+        }
     }
 
     /// These nine are the only accepted instructions that write memory.
@@ -146,11 +212,10 @@ impl Marker {
         match operator {
             // These write all or nothing, so the range is in bounds once they have returned.
             Operator::MemoryCopy { .. } | Operator::MemoryFill { .. } => self.mark_range(code),
-            // Another path joins here.
-            Operator::Loop { .. } | Operator::Else | Operator::End => {
-                self.values.forget();
-                self.marked.clear();
+            Operator::LocalSet { local_index } | Operator::LocalTee { local_index } => {
+                self.mark_ahead(*local_index, code)
             }
+            _ if joins(operator) => self.marked.clear(),
             _ => {}
         }
         self.values.step(operator, height);
@@ -158,6 +223,9 @@ impl Marker {
 
     /// Runs with the address and the value on the stack, and leaves them there.
     fn mark_store(&mut self, offset: u64, value: u32, code: &mut InstructionSink) {
+        if offset < STEADY_BYTES && self.values.steady_address().is_some() {
+            return;
+        }
         let group = offset - offset % GROUP_BYTES;
         if self.values.second().is_some_and(|address| !self.marked.insert((address, group))) {
             return;
@@ -189,6 +257,25 @@ impl Marker {
     }
 }
 
+/// Whether another path joins after it.
+fn joins(operator: &Operator) -> bool {
+    matches!(operator, Operator::Loop { .. } | Operator::Else | Operator::End)
+}
+
+fn store_offset(operator: &Operator) -> Option<u64> {
+    use Operator::*;
+    match operator {
+        I32Store { memarg }
+        | I32Store8 { memarg }
+        | I32Store16 { memarg }
+        | I64Store { memarg }
+        | I64Store8 { memarg }
+        | I64Store16 { memarg }
+        | I64Store32 { memarg } => Some(memarg.offset),
+        _ => None,
+    }
+}
+
 fn in_cards(offset: usize) -> MemArg {
     MemArg { offset: offset as u64, align: 0, memory_index: MEMORY_INDEX }
 }
@@ -199,6 +286,8 @@ struct Values {
     stack: Vec<u32>,
     locals: BTreeMap<u32, u32>,
     last_number: u32,
+    /// The locals that keep one value. Each has the complement of its index as its number.
+    steady: BTreeSet<u32>,
 }
 
 impl Values {
@@ -207,17 +296,26 @@ impl Values {
         self.stack.iter().nth_back(1).copied()
     }
 
-    fn forget(&mut self) {
-        self.stack.clear();
-        self.locals.clear();
+    /// The steady local whose value that is, if any.
+    fn steady_address(&self) -> Option<u32> {
+        self.second().map(|number| !number).filter(|local| self.steady.contains(local))
     }
 
     fn step(&mut self, operator: &Operator, height: usize) {
+        if joins(operator) {
+            self.stack.clear();
+            self.locals.clear();
+        }
         let mut fresh = || {
             self.last_number += 1;
             self.last_number
         };
         let top = match *operator {
+            Operator::LocalGet { local_index } | Operator::LocalTee { local_index }
+                if self.steady.contains(&local_index) =>
+            {
+                !local_index
+            }
             Operator::LocalGet { local_index } => *self.locals.entry(local_index).or_insert_with(&mut fresh),
             Operator::LocalSet { local_index } | Operator::LocalTee { local_index } => {
                 let value = self.stack.last().copied().unwrap_or_else(&mut fresh);

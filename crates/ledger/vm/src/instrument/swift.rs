@@ -148,7 +148,7 @@ fn rewrite(
     // What this function's loops and copies may still use. It is settled when the function returns.
     let (left, allowance) = (count + Scratch::COUNT, gas::QUERY_LIMIT as i64);
     locals.extend(Scratch::LOCALS.into_iter().chain([(1, ValType::I64)]));
-    let (mut function, mut marker) = (Function::new(locals), Marker::new(scratch, outline.memory_pages));
+    let mut function = Function::new(locals);
     let (own, mut loops, instructions) =
         (cost.pays_itself.then_some(cost), cost.loops.iter(), body::read(original)?);
     let settles = !cost.loops.is_empty() || instructions.iter().any(|it| copies(&it.operator));
@@ -158,6 +158,9 @@ fn rewrite(
         body::spend(code, gas, |code| code.i64_const(own.gas as i64));
     }
     code.i64_const(allowance).local_set(left);
+    let (operators, parameters) =
+        (instructions.iter().map(|it| (&it.operator, it.height)), signature.params().len());
+    let mut marker = Marker::new(scratch, outline.memory_pages).ahead(operators, parameters as u32, code);
     let leave = |code: &mut InstructionSink| {
         if let Some(own) = own {
             code.global_get(counters.stack).i64_const(own.stack as i64).i64_add().global_set(counters.stack);
@@ -173,6 +176,7 @@ fn rewrite(
             function.instructions().unreachable();
             // It is dead now, but may open blocks.
             function.raw(run.iter().flat_map(|instruction| instruction.bytes).copied());
+            run.iter().for_each(|it| marker.after(&it.operator, it.height, &mut function.instructions()));
             continue;
         }
         for Instruction { operator, bytes, height } in run {

@@ -125,9 +125,12 @@ impl Machine {
     /// Undoes what the last call wrote, and puts the next input at the top of memory.
     #[inline]
     fn reset_and_load(&mut self, head: &[u8], tail: &[u8]) -> usize {
-        let Parts { memory, cards, written, image, .. } = self.parts();
+        let (is_swift, Parts { memory, cards, written, image, .. }) = (self.is_swift, self.parts());
         let mut restore = |range: Range<usize>| memory[range.clone()].copy_from_slice(&image[range]);
-        cards::drain(cards, image.len(), &mut restore);
+        match is_swift {
+            true => cards::drain_rare(cards, image.len(), &mut restore),
+            false => cards::drain(cards, image.len(), &mut restore),
+        }
         written.drain(..).for_each(restore);
         let address = memory.len() - head.len() - tail.len();
         memory[address..][..head.len()].copy_from_slice(head);

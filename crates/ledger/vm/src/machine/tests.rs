@@ -125,9 +125,11 @@ fn compare_swift(code: &[u8], inputs: impl Iterator<Item = Vec<u8>>) -> [usize; 
     runtime.hasten().unwrap();
     let (mut swift, mut viewer) = (runtime.swift_machine().unwrap().unwrap(), runtime.viewer().unwrap());
     for input in inputs.map(|input| String::from_utf8_lossy(&input).into_owned()) {
-        let exact = asked(&mut runtime.fresh_machine().unwrap(), input.as_bytes());
+        let mut fresh = runtime.fresh_machine().unwrap();
+        let exact = asked(&mut fresh, input.as_bytes());
         let own = asked(&mut swift, input.as_bytes());
         assert!(own.result.is_err() || own.result == exact.result && own.gas >= exact.gas, "{input:?}");
+        assert!(own.result.is_err() || swift.parts().memory == fresh.parts().memory, "{input:?}");
         assert_eq!(viewer.query(&input, &mut OneBody, |it| it.map(<[u8]>::to_vec)), Ok(exact.result.clone()));
         answered =
             [answered[0] + usize::from(own.result.is_ok()), answered[1] + usize::from(exact.result.is_ok())];

@@ -24,7 +24,7 @@ use std::{
     collections::{BTreeMap, HashSet},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
-use stepwise_engine::{AccountRun, State, item::SETTINGS};
+use stepwise_engine::{State, item::SETTINGS};
 use stepwise_inspect::Items;
 use stepwise_state::{Batch, Range};
 use stepwise_vm::Block;
@@ -141,7 +141,7 @@ impl Comparison<'_> {
         }
         let hasten = |side: usize| pair.logics[side].hasten_for(old.tree());
         beside(|| hasten(0), || hasten(1))?;
-        let small = |found: &mut Self, part: Part| found.same_accounts(&pair, &part.run()?);
+        let small = |found: &mut Self, part: Part| found.same_accounts(&pair, part);
         let described = serde_json::to_string(&terms.new).unwrap_or_default();
         let inputs = (
             [old.system(), new.system()],
@@ -160,9 +160,13 @@ impl Comparison<'_> {
         )
     }
 
-    fn same_accounts(&mut self, pair: &Pair, stored: &AccountRun) -> Result<(), Error> {
+    fn same_accounts(&mut self, pair: &Pair, part: Part) -> Result<(), Error> {
         let (mut readers, mut asked) = (pair.readers()?, HashSet::new());
-        let converted = [readers[0].convert_ahead(stored)?, readers[1].convert_ahead(stored)?];
+        let (stored, made) = part.runs()?;
+        // A new migration has one converter, so the pass that this rides on has made what the new side would.
+        let (stored, made) = (&stored, made.filter(|_| pair.logics[0].migration.is_none()));
+        let new = made.map_or_else(|| readers[1].convert_ahead(stored), |made| Ok(Some(made)))?;
+        let converted = [readers[0].convert_ahead(stored)?, new];
         let runs = converted.each_ref().map(|run| run.as_ref().unwrap_or(stored));
         let layouts = pair.logics.each_ref().map(|logic| logic.current.manifest().layout);
         let shown = Shown::accounts(runs, layouts)?;

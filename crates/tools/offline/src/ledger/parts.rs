@@ -17,17 +17,23 @@ pub struct Part<'a> {
     pub number: usize,
     /// The headers and the entries.
     pub batches: [Batch; 2],
+    /// What the pass has converted them to, if it has, for its rider.
+    pub converted: Option<[Batch; 2]>,
     /// The large account that it starts with, or starts inside.
     large: Option<&'a Key>,
 }
 
 impl Part<'_> {
-    /// [`Self::accounts`] in one buffer.
-    pub fn run(self) -> Result<AccountRun, Error> {
-        let [headers, entries] = &self.batches;
-        let run = self.large.is_none().then(|| AccountRun::of(headers, entries)).transpose()?;
-        let whole = run.filter(|run| run.items() == (headers.len() + entries.len()) as u64);
-        whole.map_or_else(|| Ok(run_of(&self.accounts()?)), Ok)
+    /// [`Self::accounts`] in one buffer, and the same as they were converted if that is at hand.
+    pub fn runs(self) -> Result<(AccountRun, Option<AccountRun>), Error> {
+        let whole = |[headers, entries]: &[Batch; 2]| {
+            let run = self.large.is_none().then(|| AccountRun::of(headers, entries)).transpose()?;
+            Ok::<_, Error>(run.filter(|run| run.items() == (headers.len() + entries.len()) as u64))
+        };
+        match whole(&self.batches)? {
+            Some(run) => Ok((run, self.converted.as_ref().map(whole).transpose()?.flatten())),
+            None => Ok((run_of(&self.accounts()?), None)),
+        }
     }
 
     /// All its accounts but a large one.
@@ -57,7 +63,7 @@ pub struct Rider<'a> {
 pub fn pass<T: Send>(
     (tree, large): (&Tree, &[Key]),
     (stage, rider): (&str, Option<&Rider>),
-    work: impl Fn(&Part) -> Result<T, Error> + Sync,
+    work: impl Fn(&mut Part) -> Result<T, Error> + Sync,
     collect: impl FnMut(Option<&Key>, T) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let roots = |tree: &Tree| LEDGER.map(|range| tree.root(range));
@@ -66,8 +72,8 @@ pub fn pass<T: Send>(
         .filter(|it| it.stage != stage)
         .map_or(stage.to_owned(), |it| format!("{stage} and {}", it.stage));
     let meter = Meter::new(&stages, ledger_items(tree), "items");
-    let work = |part: Part| {
-        let (done, items) = (work(&part)?, part.batches.iter().map(Batch::len).sum::<usize>());
+    let work = |mut part: Part| {
+        let (done, items) = (work(&mut part)?, part.batches.iter().map(Batch::len).sum::<usize>());
         rider.map_or(Ok(()), |rider| (rider.check)(part))?;
         meter.add(items as u64);
         Ok(done)
@@ -102,7 +108,10 @@ fn scan_parts<T: Send>(
         let (start, end) = (&cuts[number], cuts.get(number + 1).map(Vec::as_slice));
         let ([headers, entries], large) =
             (LEDGER.map(|range| tree.batch(range, start, end, usize::MAX)), large_at(start));
-        Ok((large.filter(|key| start == *key), work(Part { number, batches: [headers?, entries?], large })?))
+        Ok((
+            large.filter(|key| start == *key),
+            work(Part { number, batches: [headers?, entries?], converted: None, large })?,
+        ))
     };
     let mut next = 0;
     let mut up_to = |end: Option<&[u8]>| {

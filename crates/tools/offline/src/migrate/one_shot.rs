@@ -110,7 +110,7 @@ pub fn convert(
         report.merge(batch);
         Ok(())
     };
-    let work = |part: &Part| {
+    let work = |part: &mut Part| {
         let mut batch = Batch::new(tree, logic)?;
         for (range, items) in LEDGER.into_iter().zip(&part.batches) {
             batch.out.expect(range, items.totals(0..items.len()).bytes as usize * 5 / 4);
@@ -122,6 +122,7 @@ pub fn convert(
             part.clone().accounts()?.into_iter().try_for_each(|account| batch.account(account))?;
         }
         let ([headers, entries], report) = batch.finish();
+        part.converted = rider.map(|_| [headers.clone(), entries.clone()]);
         Ok(([paged(Range::Headers, headers)?, paged(Range::Entries, entries)?], report))
     };
     pass((tree, &large_accounts(tree)?), ("converting", rider), work, collect)?;
@@ -363,7 +364,7 @@ impl Counter {
 pub fn recount(tree: &Tree, logic: &Logic, rider: Option<&Rider>) -> Result<(Hash, Sums), Error> {
     let runtime = &logic.current;
     let (mut hasher, mut money) = (RootBuilder::new(), Sums::default());
-    let work = |part: &Part| {
+    let work = |part: &mut Part| {
         let (mut pages, mut sums, mut counter) = (Vec::new(), Sums::default(), Counter::new(runtime)?);
         for (range, items) in LEDGER.into_iter().zip(&part.batches) {
             counter.add_batch(range, items, &mut sums)?;
