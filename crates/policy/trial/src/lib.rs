@@ -95,6 +95,17 @@ impl Trial {
         Ok(())
     }
 
+    /// Tries the account with this key, and perhaps a few after it, apart from the lanes. They do not count as covered.
+    pub fn try_account(&mut self, latest: &State, key: [u8; 32]) -> Result<(), Fault> {
+        let mut cursor = Some(key);
+        let mut lane = Lane::at(latest.tree(), &cursor)?;
+        while cursor == Some(key) {
+            let step = lane.step(&self.candidate, latest.tree(), &mut cursor, 0)?;
+            step.findings.into_iter().for_each(|finding| self.log.add(finding));
+        }
+        Ok(())
+    }
+
     /// Sizes the next piece by the `time` that the last one took.
     pub fn took(&mut self, time: Duration) {
         if time < PIECE_TIME {

@@ -150,7 +150,7 @@ impl Comparison<'_> {
     ) {
         if let Some(description) = description {
             description.check_invariants(account, items, &mut |problem| {
-                if !self.count(problem.kind.clone(), 1) {
+                if !self.count_in(account, &problem.kind) {
                     self.invariants.push(finding(account, problem, when));
                 }
             });

@@ -72,6 +72,8 @@ pub struct Comparison<'a> {
     pub rows: Findings,
     pub outcomes: Findings,
     pub changes: BTreeMap<String, Change>,
+    /// For each kind of problem in a stored field or an invariant, accepted or not, the first account that has it.
+    pub first_accounts: BTreeMap<String, String>,
     /// The fields that only the new code's answers and rows have.
     pub added_fields: BTreeMap<String, u64>,
     /// The items on which the old code's `export` fails.
@@ -124,7 +126,18 @@ impl<'a> Comparison<'a> {
         accepted
     }
 
+    /// The same for a problem in one of an account's records.
+    fn count_in(&mut self, account: &str, kind: &str) -> bool {
+        if !self.first_accounts.contains_key(kind) {
+            self.first_accounts.insert(kind.to_owned(), account.to_owned());
+        }
+        self.count(kind.to_owned(), 1)
+    }
+
     fn merge(&mut self, other: Comparison<'_>) {
+        for (kind, account) in other.first_accounts {
+            self.first_accounts.entry(kind).or_insert(account);
+        }
         self.checked += other.checked;
         self.refused += other.refused;
         self.records += other.records;

@@ -239,7 +239,7 @@ impl Comparison<'_> {
         let upgrade = if was_parked { &terms.repair } else { &terms.upgrade };
         let Some(upgrade) = upgrade.as_ref().filter(|_| !is_parked) else { return false };
         upgrade.compare(account, was, is, &mut |problem| {
-            if !self.count(problem.kind.clone(), 1) {
+            if !self.count_in(account, &problem.kind) {
                 self.fields.push(finding(account, problem, ""));
             }
         });

@@ -186,7 +186,10 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let were_kept = compare::keeps_invariants(&comparison.changes);
     let (Sample { recorded, of_strangers, .. }, sampled) = (&sample, sample.calls.len() as u64);
     let mut outcomes = Outcomes { sampled, recorded: *recorded, compared: 0, of_strangers: *of_strangers };
-    let trial = TrialOutlook::of([&old.unhindered(params)?, &before], built.1.weight, &sample.calls)?;
+    let suspects =
+        comparison.first_accounts.values().chain(built.1.failing.listed.iter().map(|it| &it.account));
+    let trial =
+        TrialOutlook::of([&old.unhindered(params)?, &before], built.1.weight, suspects, &sample.calls)?;
     let played;
     (outcomes.compared, played) =
         compare_calls(&mut comparison, rules, (sides, &enacted[1], &forks), sample.calls, &script)?;

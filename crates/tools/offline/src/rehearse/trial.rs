@@ -1,9 +1,9 @@
 //! What the validators' trial would make of an upgrade.
 
-use crate::Error;
+use crate::{Error, ledger::scan::ledger_items, meter::Meter};
 use serde::Serialize;
-use std::fmt;
-use stepwise_engine::State;
+use std::{fmt, time::Instant};
+use stepwise_engine::{State, item::account_key};
 use stepwise_trial::{Log, Trial, notice};
 use stepwise_types::{Block, Body, Header, Transaction};
 
@@ -14,7 +14,7 @@ pub struct TrialOutlook {
     pub seconds: f64,
     /// The blocks to leave for it between the upload and H.
     pub notice_blocks: u64,
-    /// What a validator reports after the first items and the rehearsal's first calls. It knows of no `--accept`.
+    /// What a validator reports after its full trial and the rehearsal's first calls. It knows of no `--accept`.
     pub objection: Option<String>,
 }
 
@@ -22,17 +22,30 @@ impl TrialOutlook {
     /// `pending` is `running` with the upgrade, whose conversions together have this `weight`. Gives nothing in an open
     /// migration, where no upgrade has a full trial.
     ///
-    /// The rehearsal's own comparison makes the full trial's checks on all other items.
-    pub(super) fn of(
+    /// The rehearsal has made a conversion's checks on every record, and the `suspects` are the first accounts with each
+    /// kind of problem. So the validators' own trial judges only those, and a few others. Code that keeps the layout
+    /// gets other checks, and so the whole trial.
+    pub(super) fn of<'a>(
         [running, pending]: [&State; 2],
         weight: u64,
+        mut suspects: impl Iterator<Item = &'a String>,
         calls: &[Transaction],
     ) -> Result<Option<Self>, Error> {
         let Some(upgrade) = pending.system().pending.as_ref().filter(|_| notice::has_trial(pending)) else {
             return Ok(None);
         };
         let mut trial = Trial::resume(pending, Log::new(upgrade))?;
-        trial.convert_some(pending)?;
+        suspects.try_for_each(|account| trial.try_account(pending, account_key(account).0))?;
+        let meter = Meter::new("running the validators' trial", ledger_items(pending.tree()), "items");
+        loop {
+            let started = Instant::now();
+            trial.convert_some(pending)?;
+            trial.took(started.elapsed());
+            meter.set(trial.coverage().items);
+            if trial.coverage().complete || upgrade.upgrade.layout != pending.system().layout {
+                break;
+            }
+        }
         let header = Header { height: running.height() + 1, ..running.header().clone() };
         let body = Body { transactions: calls.to_vec(), ..Body::default() };
         trial.shadow(running, Block { header, body }, &Default::default());

@@ -3,6 +3,8 @@
 use super::*;
 use crate::fixture::{redescribed, without_schema};
 use serde_json::json;
+use stepwise_engine::item::Item;
+use stepwise_state::Range;
 
 fn unaccepted(report: &Rehearsal) -> Vec<&str> {
     report.changes.iter().filter(|(_, it)| !it.accepted).map(|(kind, _)| kind.as_str()).collect()
@@ -131,6 +133,29 @@ fn a_fold_needs_more_reads_than_another_upgrade_and_fails_on_a_disk_that_lacks_t
     assert!(starved.disk.reads_per_second > 4 * plain.disk.reads_per_second.max(1), "{plain}{starved}");
     assert!(waits[0] == 0 && waits[2] == 0 && cached.disk.staged_bytes > 0, "{plain}{cached}");
     assert!(starved.problems.iter().any(|it| it.contains("payments would starve")), "{starved}");
+}
+
+/// A ledger of which the trial's first piece covers only a part, and that is compared on modules which are hastened.
+#[test]
+fn an_accepted_difference_in_the_last_account_alone_shows_the_validators_objection() {
+    let (out, recipe) = (
+        tempfile::TempDir::new().unwrap(),
+        crate::Recipe { profile: crate::Profile::Standin, accounts: 6000, seed: 1 },
+    );
+    crate::generate(recipe, &out.path().join("v1")).unwrap();
+    let (key, header) =
+        crate::fixture::open(&out.path().join("v1")).tree().nth(Range::Headers, 5999).unwrap().unwrap();
+    let last = Item::parse(Range::Headers, &key, &header).unwrap().account().unwrap().0;
+    let code = redescribed(MARROW_V2, |it| {
+        it["expectations"]["conversion"]["values"]["header.original.available"] =
+            json!(format!(r#"if id == "{last}" {{ 0 }} else {{ old.available }}"#));
+    });
+    [MARROW_V1, &code].into_iter().for_each(|code| crate::compile(code).unwrap().hasten().unwrap());
+    let (accepted, ceiling) = (vec!["header.original.available".into()], Default::default());
+    let report =
+        rehearse(&out.path().join("v1"), &code, &RehearseOptions { accepted, ceiling, ..options() }).unwrap();
+    assert!(report.passed && report.reads.checked > report.conversion.items, "{report}");
+    assert!(report.trial.unwrap().objection.unwrap().contains("header.original.available"));
 }
 
 #[test]
