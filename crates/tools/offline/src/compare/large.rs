@@ -18,10 +18,11 @@ use crate::{
 };
 use std::{
     collections::{BTreeSet, HashSet},
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    ops::Range as Span,
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 use stepwise_engine::item::{ENTRY_PREFIX_BYTES, SETTINGS};
-use stepwise_state::{Range, Tree};
+use stepwise_state::{Batch, Range, Tree};
 
 /// Some entries of each side, by their places in the account.
 type Places = [Vec<usize>; 2];
@@ -51,7 +52,9 @@ impl Comparison<'_> {
         };
         let rows = || {
             if pair.folds {
-                self.same_folded_rows(pair, sides, is.is_parked)?;
+                if is_parked || !self.same_rows_in_order(pair, sides)? {
+                    self.same_folded_rows(pair, sides, is.is_parked)?;
+                }
             } else {
                 self.merge(pair.same_items([(Range::Headers, &stored.header)], is_mixed)?);
                 let work = |parts| {
@@ -75,6 +78,37 @@ impl Comparison<'_> {
         beside(fields, rows)?;
         self.merge(found);
         Ok(())
+    }
+
+    /// Most folds keep the entries' order. If so and all their rows and answers are alike, it compares the headers too.
+    fn same_rows_in_order(&mut self, pair: &Pair, [was, is]: [&Large; 2]) -> Result<bool, Error> {
+        let (is_alike, mut answers) = (AtomicBool::new(was.entries == is.entries), 0);
+        let work = |parts: Span<usize>| {
+            let (first, old, cursor) =
+                (was.entries_before(parts.start), was.read(parts)?, is.cursor(Default::default()));
+            let mut new = Batch::default();
+            for place in first..first + old.len() {
+                cursor.with(place, |key, value| {
+                    new.push(key, value);
+                    Some(())
+                });
+            }
+            cursor.check()?;
+            let answers = pair.alike_entries(&was.name, [&old, &new])?.into_iter().sum::<Option<u64>>();
+            is_alike.fetch_and(answers.is_some(), Relaxed);
+            Ok(answers.unwrap_or(0))
+        };
+        in_order(was.shares().take_while(|_| is_alike.load(Relaxed)), work, |more| {
+            answers += more;
+            Ok(())
+        })?;
+        if is_alike.load(Relaxed) {
+            self.checked += answers;
+            with_excerpts(pair, [was, is], None, |sides| {
+                self.same_rows(pair, sides, &mut HashSet::new(), None)
+            })?;
+        }
+        Ok(is_alike.into_inner())
     }
 
     /// A fold may give a hold any key. So the records of both sides are sorted by what makes two the same, and compared in groups.

@@ -49,9 +49,10 @@ impl Comparison<'_> {
         for page in 1..=pages {
             let request = request(account, after.as_ref());
             let answers = (was.ask(&request)?, is.ask(&request)?);
-            if page == pages && matches!(answers.0, Some(Ok(_))) && answers.0 == answers.1 {
+            if let Some(Ok(same)) = answers.0.as_ref().filter(|_| answers.0 == answers.1) {
                 self.checked += 1;
-                break;
+                after = (page < pages).then(|| next_after(same)).flatten();
+                if after.is_some() { continue } else { break }
             }
             let (Some(old), Some(new)) = (Page::of(&answers.0), Page::of(&answers.1)) else {
                 if let (Some(Ok(_)), Some(_)) = answers {

@@ -89,18 +89,22 @@ impl<'a> Pair<'a> {
             }
             None => Ok::<_, Error>(None),
         };
-        let (converted, mut readers) =
-            ([convert(&self.logics[0])?, convert(&self.logics[1])?], self.readers()?);
-        let layouts = self.logics.each_ref().map(|logic| logic.current.manifest().layout);
-        let shown =
-            Shown::entries(account, converted.each_ref().map(|it| it.as_ref().unwrap_or(stored)), layouts)?;
-        let answers = Alike::new(self, &shown).answers(readers.each_mut().map(Reader::viewer))?;
+        let converted = [convert(&self.logics[0])?, convert(&self.logics[1])?];
+        let answers =
+            self.alike_entries(account, converted.each_ref().map(|it| it.as_ref().unwrap_or(stored)))?;
         let doubtful = stored.iter().zip(&answers).filter(|(_, answers)| answers.is_none());
         let doubtful =
             Vec::from_iter(doubtful.map(|((key, value), _)| (key.to_vec(), value.to_vec().into())));
         let mut found = self.same_items(doubtful.iter().map(|entry| (Range::Entries, entry)), false)?;
         found.checked += answers.iter().flatten().sum::<u64>();
         Ok(found)
+    }
+
+    /// For each place in two lists of an account's entries, the number of answers if those and the rows are alike.
+    pub fn alike_entries(&self, account: &str, sides: [&Batch; 2]) -> Result<Vec<Option<u64>>, Error> {
+        let layouts = self.logics.each_ref().map(|logic| logic.current.manifest().layout);
+        let (shown, mut readers) = (Shown::entries(account, sides, layouts)?, self.readers()?);
+        Alike::new(self, &shown).answers(readers.each_mut().map(Reader::viewer))
     }
 
     pub fn readers(&self) -> Result<[Reader<'a>; 2], Error> {

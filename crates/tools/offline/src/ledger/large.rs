@@ -116,6 +116,10 @@ impl Large {
         (0..parts).step_by(PARTS_TOGETHER).map(move |first| first..parts.min(first + PARTS_TOGETHER))
     }
 
+    pub fn entries_before(&self, part: usize) -> usize {
+        self.parts[part].1
+    }
+
     /// The entries of one or more parts.
     pub fn read(&self, parts: Span<usize>) -> Result<Batch, Error> {
         let (from, before) = &self.parts[parts.start];

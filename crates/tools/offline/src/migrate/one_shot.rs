@@ -115,11 +115,11 @@ pub fn convert(
         for (range, items) in LEDGER.into_iter().zip(&part.batches) {
             batch.out.expect(range, items.totals(0..items.len()).bytes as usize * 5 / 4);
             if !logic.folds() {
-                in_runs(range, items, |stored| batch.run(stored))?;
+                in_runs(borrowed(range, items), |stored| batch.run(stored))?;
             }
         }
         if logic.folds() {
-            part.clone().accounts()?.into_iter().try_for_each(|account| batch.account(account))?;
+            batch.accounts(&part.clone().accounts()?)?;
         }
         let ([headers, entries], report) = batch.finish();
         part.converted = rider.map(|_| [headers.clone(), entries.clone()]);
@@ -140,13 +140,16 @@ pub fn convert(
 
 type Borrowed<'a> = (Range, &'a [u8], &'a [u8]);
 
+fn borrowed(range: Range, items: &stepwise_state::Batch) -> impl Iterator<Item = Borrowed<'_>> {
+    items.iter().map(move |(key, value)| (range, key, value))
+}
+
 /// Offers `run` the next items until it has taken all.
-fn in_runs(
-    range: Range,
-    items: &stepwise_state::Batch,
+fn in_runs<'a>(
+    items: impl Iterator<Item = Borrowed<'a>>,
     mut run: impl FnMut(&[Borrowed]) -> Result<usize, Error>,
 ) -> Result<(), Error> {
-    let items = Vec::from_iter(items.iter().map(|(key, value)| (range, key, value)));
+    let items = Vec::from_iter(items);
     let mut rest = &items[..];
     while !rest.is_empty() {
         rest = &rest[run(&rest[..rest.len().min(RUN_ITEMS)])?..];
@@ -235,10 +238,18 @@ impl<'a> Batch<'a> {
         self.note(&item, converted.weight, failure, || (part(item.entry), value.len()))
     }
 
-    fn account(&mut self, unit: Unit) -> Result<(), Error> {
-        let unit = self.fold(&unit)?.unwrap_or(unit);
-        unit.stored().for_each(|(range, (key, value))| self.out.push(range, key, value));
-        Ok(())
+    fn accounts(&mut self, old: &[Unit]) -> Result<(), Error> {
+        let new = old.iter().map(|unit| self.fold(unit)).collect::<Result<Vec<_>, _>>()?;
+        for unit in new.iter().zip(old).map(|(new, old)| new.as_ref().unwrap_or(old)) {
+            unit.stored().for_each(|(range, (key, value))| self.out.push(range, key, value));
+        }
+        // The fold has found the old accounts' holdings equal to these.
+        let made = new
+            .iter()
+            .flatten()
+            .flat_map(Unit::stored)
+            .map(|(range, (key, value))| (range, &key[..], &value[..]));
+        in_runs(made, |stored| self.current.run(stored, &mut self.report.moved))
     }
 
     /// [`Self::fold`] for an account that is too large for memory, which it gives back in either case.
@@ -259,7 +270,7 @@ impl<'a> Batch<'a> {
         Ok(result.unwrap_or(account))
     }
 
-    /// Counts an account, and gives it in the new layout unless it stays as it is.
+    /// Counts an account, and gives it in the new layout unless it stays as it is. The caller counts the money in that.
     fn fold(&mut self, unit: &Unit) -> Result<Option<Unit>, Error> {
         let header = Item::parse(unit.range, &unit.first.0, &unit.first.1)?;
         self.report.items += unit.len() as u64;
@@ -267,10 +278,8 @@ impl<'a> Batch<'a> {
             return self.current.add_all(unit, &mut self.kept).map(|()| None);
         };
         let (weight, result) = reader::convert(converter, unit)?;
-        match &result {
-            Err(_) => old.add_all(unit, &mut self.kept)?,
-            // The fold has found the old account's holdings equal to these.
-            Ok(new) => self.current.add_all(new, &mut self.report.moved)?,
+        if result.is_err() {
+            old.add_all(unit, &mut self.kept)?;
         }
         self.report.converted += if result.is_ok() { unit.len() as u64 } else { 0 };
         let bytes = || unit.stored().map(|(_, (_, value))| value.len()).sum();
@@ -352,7 +361,7 @@ impl Counter {
         items: &stepwise_state::Batch,
         sums: &mut Sums,
     ) -> Result<(), Error> {
-        in_runs(range, items, |stored| self.run(stored, sums))
+        in_runs(borrowed(range, items), |stored| self.run(stored, sums))
     }
 
     fn add_all(&mut self, unit: &Unit, sums: &mut Sums) -> Result<(), Error> {
