@@ -158,6 +158,8 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [cost-of-the-door.md](decisions/cost-of-the-door.md) | What a call costs before its block |
 | [cheap-calls-beside-0.8.0.md](decisions/cheap-calls-beside-0.8.0.md) | Tiles and one pass miss five of six musts |
 | [comparing-records-costs-the-modules-time.md](decisions/comparing-records-costs-the-modules-time.md) | A full comparison of records costs what the modules take |
+| [comparing-in-batches.md](decisions/comparing-in-batches.md) | Compare records in batches, on a module that counts only a bound of its gas |
+| [one-read.md](decisions/one-read.md) | The reference follows the sweep, and recounts only what calls have changed |
 
 ## Trials, reviews and verdicts
 

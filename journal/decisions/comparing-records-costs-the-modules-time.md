@@ -1,6 +1,6 @@
 # A full comparison of records costs what the modules take
 
-`rehearse`, `verify` and `migrate` put every record to both modules: an export and its queries, ten calls for a `standin` account. The aim was to make them 2.5 times as fast with every check still made. **That was missed, and this entry says why it cannot be reached on the host's side.**
+`rehearse`, `verify` and `migrate` put every record to both modules: an export and its queries, ten calls for a `standin` account. The aim was to make them 2.5 times as fast with every check still made. **That was missed, and this entry says why it seemed out of the host's reach.** [A later design](comparing-in-batches.md) proved that wrong.
 
 ## The floor
 

@@ -151,7 +151,11 @@ fn an_accepted_difference_in_the_last_account_alone_shows_the_validators_objecti
             json!(format!(r#"if id == "{last}" {{ 0 }} else {{ old.available }}"#));
     });
     [MARROW_V1, &code].into_iter().for_each(|code| crate::compile(code).unwrap().hasten().unwrap());
-    let (accepted, ceiling) = (vec!["header.original.available".into()], Default::default());
+    // Such a value no longer carries the old field over, which the review would refuse.
+    let mut accepted = vec!["header.original.available".to_owned(), "header.available-gone".to_owned()];
+    let calls = ["transfer", "place_hold", "release_hold"];
+    accepted.extend(calls.map(|call| format!("call.{call}.writes.header.original.available-unstated")));
+    let ceiling = Default::default();
     let report =
         rehearse(&out.path().join("v1"), &code, &RehearseOptions { accepted, ceiling, ..options() }).unwrap();
     assert!(report.passed && report.reads.checked > report.conversion.items, "{report}");
