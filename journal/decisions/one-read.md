@@ -27,6 +27,8 @@ Reads are from the device, in a memory cgroup, from a cold cache. Each is one ru
 
 On 1.0 GB with 1.3 GiB, `sizes.py` gave 1.4 reads for both `rehearse` and `verify` of v2. With 15 threads and 1.5 GiB, which left the page cache 0.2 GB, that rehearsal read 2.1.
 
+**The fold misses the aim of 1.5:** there `rehearse` read 4.3 times and `verify` 3.7. The tools left the page cache only 0.2 to 0.3 GiB. The stager's census, which reads a small ledger whole, and the calls' random reads are the likely causes. Neither was measured apart, and no larger fold was run.
+
 ## Wrong guesses, and what is left
 
 - **"The three passes are all the reads."** Choosing the traffic's accounts read 1.3 GB, for the holds of 20,000 accounts of which a short rehearsal uses few.
