@@ -139,12 +139,12 @@ class Run(Network):
             staged = report.get("disk", {}).get("staged_bytes", 0) / 1e9
             note = f"; predicts {report['migration_seconds']:.0f} s from H to F, and {staged:.2f} GB staged"
         else:
-            note = self.upgrade(code)
-            cost, report = self.tool(f"verify --node {self.apis[0]}")
+            finish, note = self.upgrade(code)
+            cost, report = self.tool(f"verify --node {self.apis[0]} --until {finish}")
         return cost, f"{report['memory_gib']:.1f} GiB{note}"
 
-    def upgrade(self, code: Path) -> str:
-        """Leaves the first validator running, to serve the blocks."""
+    def upgrade(self, code: Path) -> tuple[int, str]:
+        """Gives F and a note. It leaves the first validator running, to serve the blocks."""
         self.found()
         self.spawn_validators()
         load, staged = self.load(self.options.rate, 1, "--duration", "24h"), 0
@@ -160,9 +160,8 @@ class Run(Network):
             process.kill()
             process.wait()
             shutil.rmtree(home)
-        return (
-            f"; live, {block['height'] - enactment + 1} blocks from H to F, and {staged / 1e9:.2f} GB staged"
-        )
+        blocks = block["height"] - enactment + 1
+        return block["height"], f"; live, {blocks} blocks from H to F, and {staged / 1e9:.2f} GB staged"
 
 
 def main() -> int:
