@@ -44,11 +44,26 @@ It is the conversion's weight over 32, which is 0.25 ms a step on the minimum ma
 **A chunk that builds a register still stores its run in the block,** at 5 to 9 ms a step, on one core. Half of that is the merge of its sorted parts. I first weighed it at half of its conversion, which was too little, and it is now three quarters.
 So 85 such steps fit a block, and v4 needs 14 blocks for its headers however fast the machines are. I also first charged that for entries, which feed no register, and lost five blocks. Whole registers, below, remove the run.
 
-## Open: a reach is not exact yet
+## An exact reach
 
-In seed 4 of `way-back`, blocks converted up to 13 steps that `Stager::reach` had covered. So [the producer](no-forecasts.md) still reports steps, and adopts them one by one before the slot. Blocks end at keys all the same, and the figures above for one splice are the engine's.
-The cause was not traced. A reach knowingly covers deletions, and turns or merges that a ceiling on items will cut. It also counts a stretch that is not level, which [costs reads of the disk](reading-ahead-in-a-fold.md#open-adoption-still-reads-the-disk).
-The test to write first asserts that a block which keeps to a reach converts nothing, over the random histories of `any_staging_gives_the_headers_of_none` and with returns.
+The splice was first left off, because in seed 4 of `way-back` blocks converted up to 13 steps that `Stager::reach` had covered. Sixty machines then adopted 7 steps a block under the fuse, and 108 at best.
+
+A reach says what a stager has done, and some work in its span is of a kind that no stager does. The producer had a clause for two such kinds. Now the engine has one rule: `Draft::adopt_to` asks before each move whether it is staged, and ends the chunk if not.
+
+| Work within a reach | Now |
+|---|---|
+| New items in front of an overdue cursor. The block read them all, and in a return most items are new. I take this for the cause in seed 4, which passes now | The staged groups say how far there is no old item, and that part is adopted |
+| Deletions; a turn or a step of a merge that the ceiling cuts short | The splice ends before them. If they come first, the block runs steps before the slot, under the fuse |
+
+`any_staging_gives_the_headers_of_none` now asserts at each of its own blocks that leader and voter convert nothing, and that the chunk ends where an eager one would. Another test does so in a return and under ceilings.
+
+**The cap on a splice.** Weight alone allows v2's 1,152 steps in one block. But in the simulator a step can cost 20 times its weight, and adopting it a 25th of that.
+
+| Cap | Verdict |
+|---|---|
+| None | Dear steps overrun in that model. Real adoption does not depend on the module, but it does on the disk |
+| Three slots of the slowest validator's staging | About 450 steps on the bad day, so v2 needs three blocks and the fold five |
+| That, or what would have filled a quarter of the budget at the speed of its last splice | **Taken.** Each validator says its own figure. Only block H is held to the three slots |
 
 ## Tried and dropped
 

@@ -15,7 +15,7 @@ A leader fills a block to `State::limits`, and stops early only at its fuse. The
 | The schedule | A fixed weight a block; a part of the validators' rate | In the simulator a step costs from 1 to 20 times its weight, so any fixed line is above an honest slow machine in some runs, or lets a liar hold others for ever. A sixth of the measured rate follows a machine at a fifth of the speed. It should become fixed once an upgrade states its price |
 | The ten blocks before the schedule | No steps; a trickle | With f validators away a liar is in every quorum, and the plain rule stops the sweep for good. A sixteenth of the rate is 3/16 of a budget unstaged, so a validator at half speed replays it within its budget |
 | Adoption | Only a limit of weight; a part of the fuse too | Before protocol 6 a step of an index takes ten times as long to adopt as one of v2. So a validator adopts for a quarter of the budget at most, and reports what it has adopted. That is a measurement of the coming block, and no forecast |
-| The measure of a report | Steps; positions | Calls lighten steps, so a count only estimates where staged work ends. With the switch below, from protocol 6 on a report names a position, and a block adopts up to it in one splice. Nothing is then adopted before the proposal, so a splice is capped at three slots of the slowest validator's staging. Older protocols keep steps, which 0.8.0 reports |
+| The measure of a report | Steps; positions | Calls lighten steps, so a count only estimates where staged work ends. From protocol 6 on a report names a position, and a block adopts up to it in one splice. Nothing is then adopted before the proposal, so [each validator caps the splice](convert-once.md#an-exact-reach). Older protocols keep steps, which 0.8.0 reports |
 | Slack for those who are away | None; always; after 20 blocks of absence | See the wrong guesses |
 | The messages | New ones; those of 0.8.0 | A report whose `floor` is the adopted steps means the same to a leader of 0.8.0, so a network can roll in mid-migration |
 | Voters check the rule | Now, by what they have heard; with reports in blocks | A liar could tell the leader more than the voters, and so fail every honest proposal. It waits for reports in blocks |
@@ -44,7 +44,7 @@ None overran, and the slowest payment took 7.5 s. That is one run.
 - **"A stager without room should rest."** It then reported nothing, the schedule took steps anyway, and the block converted them in 971 ms of 666. The next block needs that disk in any case, so the scheduled steps are now staged whatever the reserve.
 - **"A splice may go as far as the stager reaches."** That reach includes the deletion of runs, which nobody can stage, and a block took 759 ms of 666. A splice now ends before it.
   That was one case of a kind. In seed 4 of `way-back`, blocks converted up to 13 steps that the reach had covered, and took 749 and 1,007 ms. Stepping through a repair's retries did not cure it.
-  Running the steps before the slot measures all such work, so **positions and the splice are switched off** (`SPLICES` in `ahead.rs`) until a reach is exact.
+  Running the steps before the slot measures all such work, so positions and the splice stayed off until [a reach was exact](convert-once.md#an-exact-reach).
 - **"A test of damage shows that no block waits."** Its blocks now count on all that the validator has reported, and the first after the damage takes 2,219 ms of 666. That is [lost staging](../bugs/budget/lost-staging.md).
 
 ## The least steps of the old pace

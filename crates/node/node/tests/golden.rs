@@ -29,8 +29,10 @@ fn the_other_words_are_pinned_and_cannot_be_taken_for_a_report() {
 #[test]
 fn a_reach_is_pinned() {
     let position = Position { enacted_at: 1, converters: 2, leg: Leg::Entries, key: vec![3], done: 4 };
-    let bytes = [&[255; 8][..], b"\x01\0\0\0\0\0\0\0\x02\0\0\0\x02\x01\0\0\0\x03\x04\0\0\0\0\0\0\0"].concat();
-    let word = Update::Reach(position);
+    let bytes =
+        [&[255; 8][..], b"\x01\0\0\0\0\0\0\0\x02\0\0\0\x02\x01\0\0\0\x03\x04\0\0\0\0\0\0\0", b"\x05\0\0\0"]
+            .concat();
+    let word = Update::Reach(position, 5);
     assert_eq!((word.encode(), Update::decode(&bytes)), (bytes, Some(word)));
 }
 

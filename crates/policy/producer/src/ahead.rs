@@ -1,7 +1,7 @@
 //! The next block's sweep: what a node runs ahead of the proposal, and how it gets to where a block ends.
 //!
-//! A sweep runs step by step before the slot, so that its time is known when the node reports it. With [`SPLICES`],
-//! protocol 6 adopts staged work in one splice instead, once the block's end is known.
+//! From protocol 6 on, staged work is adopted in one splice, once the block's end is known. Any other sweep runs step by
+//! step before the slot, so that its time is known when the node reports it.
 
 use crate::{
     Effort, Machine,
@@ -11,15 +11,10 @@ use crate::{
 };
 use std::time::Duration;
 use stepwise_engine::{Applied, Draft, Fault, Stager, State, weight};
-use stepwise_types::{Block, Hash, Leg, Position};
+use stepwise_types::{Block, Hash, Position};
 
 /// A job that runs steps ahead ends after this long, so that a proposal does not wait for many.
 const SLICE: Duration = Duration::from_millis(20);
-
-/// Whether validators of protocol 6 report positions, and adopt a chunk in one splice. That saves about 0.5 ms a step. It
-/// is off because no fuse times such a chunk beforehand, and a reach can include work that the block must do itself. Turn
-/// it on once a reach leaves that out. See `journal/decisions/no-forecasts.md`.
-const SPLICES: bool = false;
 
 /// What becomes of a step that could be staged, and is not.
 #[derive(Clone, Copy, PartialEq)]
@@ -57,8 +52,10 @@ pub(crate) struct Prepared {
     /// The steps that it can take in that block, and those that it has staged.
     pub ready: u32,
     pub staged: u32,
-    /// Where those end, if the block will splice them in.
+    /// Where those end, if blocks name that.
     pub reach: Option<Position>,
+    /// Whether it would adopt them in one splice, and so has run none.
+    pub splices: bool,
 }
 
 /// A step or a splice.
@@ -97,12 +94,8 @@ impl Ahead {
     }
 
     pub fn prepare(mut self, unstaged: Unstaged, machine: &dyn Machine) -> Result<Outcome, Fault> {
-        let (end, limits, splices) =
-            (machine.now() + SLICE, self.draft.parent().limits(), self.splices(unstaged));
-        // The last step of a merge would otherwise fill up with deletions.
-        let start =
-            self.draft.parent().position()?.filter(|_| self.draft.ends_at_key() && self.can_be_staged);
-        let merge_end = start.filter(|it| it.leg == Leg::Merging).map(|it| before_deletions(&it));
+        let (end, limits) = (machine.now() + SLICE, self.draft.parent().limits());
+        let splices = unstaged == Unstaged::Waits && self.draft.adopts_in_one_splice();
         while !splices
             && self.draft.can_step()
             && self.has_room(&limits, unstaged)
@@ -111,22 +104,15 @@ impl Ahead {
             if machine.now() >= end {
                 return Ok(Outcome::Drafted(self));
             }
-            let steps = self.draft.steps();
-            match &merge_end {
-                Some(end) => self.advance(machine, |draft| draft.sweep_to(end, steps + 1))?,
-                None => self.advance(machine, Draft::step)?,
-            }
-            if self.draft.steps() == steps {
-                break;
-            }
+            self.advance(machine, Draft::step)?;
         }
         self.is_ready = true;
         let parent = self.draft.parent();
         let staged = self.stager.staged(parent).steps;
         let is_over = self.moves.len() > 1 && time(&self.moves) > sweep_fuse(parent.params());
         let ready = if splices { staged } else { self.draft.steps().saturating_sub(is_over.into()) };
-        let reach = splices.then(|| self.stager.saved_reach(parent).unwrap_or_default());
-        Ok(Outcome::Prepared(self, Prepared { ready, staged, reach }))
+        let reach = if splices { self.stager.saved_reach(parent) } else { self.draft.position_after(ready) };
+        Ok(Outcome::Prepared(self, Prepared { ready, staged, reach, splices }))
     }
 
     pub fn screen(
@@ -163,13 +149,7 @@ impl Ahead {
             // An earlier proposal may have gone further.
             *self = Self { is_ready: true, ..Self::open(self.draft.parent(), self.stager.clone(), machine)? };
         }
-        // Its files may have been damaged since it reported them.
-        let reach = self.stager.reach(self.draft.parent()).unwrap_or_default();
-        // Deletions cannot be staged, so they are left to later blocks, which run them under the fuse.
-        let reach = before_deletions(&reach).min(reach);
-        self.advance(machine, |draft| {
-            ends.iter().try_for_each(|(end, most_steps)| draft.sweep_to(end.min(&reach), *most_steps))
-        })?;
+        self.advance(machine, |draft| ends.iter().try_for_each(|(end, steps)| draft.adopt_to(end, *steps)))?;
         Ok(self.draft.steps())
     }
 
@@ -216,14 +196,11 @@ impl Ahead {
         }
     }
 
-    fn splices(&self, unstaged: Unstaged) -> bool {
-        SPLICES && self.draft.ends_at_key() && self.can_be_staged && unstaged == Unstaged::Waits
-    }
-
     /// Whether another step is within the limits and the fuse. The first always is.
     fn has_room(&self, limits: &weight::Limits, unstaged: Unstaged) -> bool {
         let (draft, params) = (&self.draft, self.draft.parent().params());
-        let (weight, limit) = match unstaged == Unstaged::Waits && draft.next_can_be_staged() {
+        let adopts = unstaged == Unstaged::Waits && draft.next_can_be_staged() && !draft.ends_at_key();
+        let (weight, limit) = match adopts {
             true => (draft.adopted_weight() + draft.unstaged_weight(), limits.sweep),
             false => (draft.unstaged_weight(), limits.unstaged),
         };
@@ -275,10 +252,6 @@ impl Ahead {
         self.opening += timed(machine, || self.draft.drop_spoiled()).1;
         self.moves.retain(|it| it.from < self.draft.steps());
     }
-}
-
-fn before_deletions(of: &Position) -> Position {
-    Position { leg: Leg::Deleting, key: Vec::new(), done: 0, ..*of }
 }
 
 fn time<'a>(moves: impl IntoIterator<Item = &'a Move>) -> Duration {

@@ -3,7 +3,10 @@
 use super::Draft;
 use crate::{
     ApplyError, Fault,
-    migration::{chunk::Aim, sweep::Stage},
+    migration::{
+        chunk::Aim,
+        sweep::{Stage, Sweep},
+    },
 };
 use stepwise_types::{Block, Leg, Position};
 
@@ -16,11 +19,7 @@ impl Draft {
     pub fn sweep_to(&mut self, end: &Position, most_steps: u32) -> Result<(), Fault> {
         self.drop_spoiled();
         if self.ends_at_key() {
-            // A proposal with many calls falls back on the first of the two.
-            let aim = Aim::towards(end, most_steps);
-            self.extend(Aim { adoption: self.kept_weight(), ..aim })?;
-            self.extend(aim)?;
-            return self.closed(self.last()).map(drop);
+            return self.lead(Aim::towards(end, most_steps));
         }
         while self.steps() < most_steps && self.last().position < *end && self.can_step() {
             let passed = end_of_items(self.last());
@@ -31,6 +30,27 @@ impl Draft {
             }
         }
         Ok(())
+    }
+
+    /// The same from protocol 6 on, but it converts nothing. So it also ends where the stager has, before deletions, and
+    /// before a turn or a step of a merge that the ceiling would cut short.
+    pub fn adopt_to(&mut self, end: &Position, most_steps: u32) -> Result<(), Fault> {
+        self.drop_spoiled();
+        let end = self.reach().min(end.clone());
+        self.lead(Aim { only_adopts: true, ..Aim::towards(&end, most_steps) })
+    }
+
+    /// Whether the block names its end, and [`Self::adopt_to`] moves the cursor now or once the stager has come further.
+    /// Other work has to be done [step by step](Self::step).
+    pub fn adopts_in_one_splice(&self) -> bool {
+        let (start, far) = (&self.stages[0], Position::HIGHEST);
+        let any = Aim::towards(&far, u32::MAX);
+        let is_stuck = |sweep: Sweep<'_>| {
+            sweep.can_extend(start, any)
+                && !sweep.can_extend(start, Aim { only_adopts: true, ..any })
+                && start.position < self.reach()
+        };
+        self.ends_at_key() && self.sweep().is_some_and(|sweep| !is_stuck(sweep))
     }
 
     /// Runs the sweep of another node's block, which [`Self::apply`] then finds done. If it `may_wait`, it gives `false`
@@ -74,6 +94,12 @@ impl Draft {
         }
     }
 
+    /// Where the computed sweep is after so many `steps`, if the block names the end of one.
+    pub fn position_after(&self, steps: u32) -> Option<Position> {
+        let stage = self.stages.iter().rfind(|stage| stage.steps <= steps)?;
+        (self.ends_at_key() && self.conversion.is_some()).then(|| stage.position.clone())
+    }
+
     /// Whether the block names the end of its sweep.
     pub fn ends_at_key(&self) -> bool {
         self.last().system.rules().ends_chunks_at_keys
@@ -83,6 +109,17 @@ impl Draft {
     pub(super) fn kept_steps(&self) -> u32 {
         let kept = self.stages.iter().find(|stage| stage.adoption_weight() >= self.kept_weight());
         if self.ends_at_key() { kept.unwrap_or(self.last()).steps } else { 1 }
+    }
+
+    /// Grows a leader's chunk in two stages. A proposal with many calls falls back on the first.
+    fn lead(&mut self, aim: Aim<'_>) -> Result<(), Fault> {
+        self.extend(Aim { adoption: self.kept_weight(), ..aim })?;
+        self.extend(aim)?;
+        self.closed(self.last()).map(drop)
+    }
+
+    fn reach(&self) -> Position {
+        self.stager.as_ref().and_then(|stager| stager.reach(&self.parent)).unwrap_or_default()
     }
 
     /// Adds a stage that goes on from the last, if the chunk can grow.

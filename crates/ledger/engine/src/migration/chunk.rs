@@ -7,8 +7,9 @@
 
 use crate::{
     Cursor, Fault, Job, Migration, Unfolded,
-    item::Item,
+    item::{Item, account_key},
     migration::handovers::Handovers,
+    migration::stager::Adopted,
     migration::sweep::{Stage, Sweep, broken},
     migration::unit::{Left, Pass},
     records, weight,
@@ -40,6 +41,8 @@ pub(crate) struct Aim<'a> {
     pub adoption: u64,
     /// Whether it goes on when no old item is left, since a block has.
     pub is_named: bool,
+    /// Whether it ends before the first work that is not staged.
+    pub only_adopts: bool,
 }
 
 /// What comes next.
@@ -53,7 +56,7 @@ enum Next {
 impl<'a> Aim<'a> {
     /// A leader's, which may end anywhere up to `end`.
     pub fn towards(end: &'a Position, steps: u32) -> Self {
-        Self { end, steps, adoption: u64::MAX, is_named: false }
+        Self { end, steps, adoption: u64::MAX, is_named: false, only_adopts: false }
     }
 
     /// The end that a block names.
@@ -75,12 +78,30 @@ impl Sweep<'_> {
         self.next(stage, aim).is_some()
     }
 
+    /// Whether the stager has done the start of this work, just as the block must do it.
+    fn is_staged(&self, stage: &Stage, next: &Next, limit: Limit) -> bool {
+        let (Self { staged, units, .. }, Stage { tree, system, .. }) = (self, stage);
+        let Some(migration) = system.open_migration() else { return false };
+        match next {
+            Next::Retry => staged.has_retries(),
+            Next::Turn(job) => {
+                let (key, limit) = (account_key(&job.account).0, self.limit_of_turn(stage, job, limit));
+                records::bookmark(tree, &key).is_ok_and(|from| staged.has_turn(*units, (&key, &from), limit))
+            }
+            Next::Units => {
+                migration.cursor.position().is_some_and(|(range, key)| staged.has_unit(range, key))
+            }
+            Next::Filing => staged.has_merge(migration, Limit { weight: units.step_weight, ..limit }),
+        }
+    }
+
     /// The chunk of `before`, grown as far as `aim` and the rules allow.
     pub fn extend(&self, before: &Stage, aim: Aim<'_>) -> Result<Stage, Fault> {
         let (mut stage, step_weight) = (before.reopened(), self.units.step_weight);
         while let Some((next, limit)) = self.next(&stage, aim) {
             let (earlier, weight, price) = (stage.tree.clone(), stage.weight, self.price(&stage, &next));
             let until = aim.end.key_on_leg_of(&stage.position);
+            let unstaged = weight - stage.adopted.weight;
             let is_splice = matches!(next, Next::Turn(_) | Next::Filing);
             match next {
                 Next::Retry => {
@@ -102,6 +123,10 @@ impl Sweep<'_> {
             stage.burden += price * if is_splice { step_weight } else { stage.weight - weight };
             stage.steps = (stage.weight / step_weight).clamp(1, u32::MAX.into()) as u32;
             stage.locate()?;
+            // A staged file was damaged just now.
+            if aim.only_adopts && stage.weight - stage.adopted.weight > unstaged {
+                break;
+            }
         }
         Ok(stage)
     }
@@ -146,8 +171,8 @@ impl Sweep<'_> {
                 .min(burden.div_ceil(price)),
             items: ceiling.items.map_or(u64::MAX, |most| most.saturating_sub(stage.visited)),
         };
-        (stage.position < *aim.end && limit.weight > 0 && (is_useful || aim.is_named))
-            .then_some((next, limit))
+        let is_wanted = stage.position < *aim.end && limit.weight > 0 && (is_useful || aim.is_named);
+        (is_wanted && (!aim.only_adopts || self.is_staged(stage, &next, limit))).then_some((next, limit))
     }
 
     /// How many times as dear as staged work this is for the block.
@@ -177,7 +202,7 @@ impl Sweep<'_> {
         let extent = Extent { until, ..Extent::from(range, from) };
         // Calls may add items ahead of the cursor faster than the ceiling lets it pass them.
         let is_overdue = stage.migration().is_overdue(self.height);
-        if is_overdue && let (weight @ 1.., next) = self.skip(&tree, extent, limit)? {
+        if is_overdue && let (weight @ 1.., next) = self.skip(&tree, extent, limit, &mut stage.adopted)? {
             stage.weight += weight;
             stage.migration().cursor = self.cursor_at(extent, next);
             return Ok(());
@@ -205,8 +230,36 @@ impl Sweep<'_> {
         self.take(stage, range, pass)
     }
 
-    /// The weight of the new items at the start of `extent`, and the key after them.
-    fn skip(&self, tree: &Tree, extent: Extent<'_>, limit: Limit) -> Result<(u64, Option<Vec<u8>>), Fault> {
+    /// The weight of some new items at the start of `extent`, and the key after them. Of what is staged it reads only an edge.
+    fn skip(
+        &self,
+        tree: &Tree,
+        extent: Extent<'_>,
+        limit: Limit,
+        adopted: &mut Adopted,
+    ) -> Result<(u64, Option<Vec<u8>>), Fault> {
+        let Some((end, has_old)) = self.staged.like_groups(extent) else {
+            return self.scan_new(tree, extent, limit);
+        };
+        let extent = Extent { until: extent.until.into_iter().chain(end).min(), ..extent };
+        let (limit, mut taken) = (Limit { items: u64::MAX, ..limit }, adopted.clone());
+        let pass =
+            (!has_old).then(|| self.staged.splice(self.units, tree, extent, limit, &mut taken)).flatten();
+        if let Some(pass) = pass.filter(|it| it.sums.replaced == 0 && it.left.is_empty()) {
+            *adopted = taken;
+            return Ok((pass.sums.weight, pass.next));
+        }
+        self.scan_new(tree, extent, limit)
+            .inspect(|(weight, _)| adopted.weight += weight * u64::from(has_old))
+    }
+
+    /// The same by reading them all.
+    fn scan_new(
+        &self,
+        tree: &Tree,
+        extent: Extent<'_>,
+        limit: Limit,
+    ) -> Result<(u64, Option<Vec<u8>>), Fault> {
         let (mut spent, mut next) = (0, None);
         tree.scan::<Fault>(extent.range, extent.from, |key, value| {
             let is_new = Item::parse(extent.range, key, value)?.layout == self.units.conversion.to();

@@ -371,15 +371,20 @@ impl Sweep<'_> {
         stage.record(changes)
     }
 
+    /// What a turn may do, if the block has so much left.
+    pub fn limit_of_turn(&self, stage: &Stage, job: &Job, left: Limit) -> Limit {
+        Limit {
+            weight: if stage.system.rules().turns_are_whole { self.units.step_weight } else { left.weight },
+            items: if job.is_demanded { u64::MAX } else { left.items },
+        }
+    }
+
     /// Gives a large account its turn.
     pub fn work_on(&self, stage: &mut Stage, job: Job, limit: Limit) -> Result<(), Fault> {
         let key = account_key(&job.account).0;
         let items = Unit::Account.items_at(&stage.tree, &key)?;
         let bookmark = records::bookmark(&stage.tree, &key)?;
-        let limit = Limit {
-            weight: if stage.system.rules().turns_are_whole { self.units.step_weight } else { limit.weight },
-            items: if job.is_demanded { u64::MAX } else { limit.items },
-        };
+        let limit = self.limit_of_turn(stage, &job, limit);
         let turn =
             match self.staged.turn(self.units, &stage.tree, (&key, &bookmark), limit, &mut stage.adopted) {
                 Some(turn) => turn,

@@ -11,7 +11,7 @@ use stepwise_fixtures::ledger::*;
 use stepwise_state::{Disk, SAVED_NAME, Store};
 use stepwise_types::{
     Outcome, Params, Phase, Position, Protocol, Transaction,
-    governance::{Action, Ceiling, Message},
+    governance::{Action, Ceiling, Message, Mode},
 };
 
 const ACCOUNTS: usize = 150;
@@ -103,6 +103,7 @@ impl Follower {
         let state = self.chain.state.clone();
         let Some((start, reach)) = state.position().unwrap().zip(self.stager.reach(&state)) else { return };
         assert!(start <= reach);
+        self.keeps_to(&reach);
         let end = key.map_or(reach, |key| Position { key: key.into(), ..start });
         let mut draft = state.draft().unwrap().adopting(&self.stager);
         draft.sweep_to(&end, u32::MAX).unwrap();
@@ -114,6 +115,30 @@ impl Follower {
         self.chain.store.audit().unwrap();
         self.chain.state = applied.state;
         self.chain.history.push((block, applied.receipts, state));
+    }
+
+    /// A chunk that keeps to the reach converts nothing, neither at its leader nor at a voter, and falls short of it only
+    /// for a ceiling on items. It moves the cursor if anything is staged.
+    fn keeps_to(&self, reach: &Position) {
+        let state = &self.chain.state;
+        let [mut leader, mut voter, mut eager] =
+            [(); 3].map(|()| state.draft().unwrap().adopting(&self.stager));
+        if !leader.adopts_in_one_splice() {
+            let is_bounded = state.next_ceiling().unwrap().items.is_some();
+            return assert!(!leader.ends_at_key() || is_bounded);
+        }
+        leader.adopt_to(reach, u32::MAX).unwrap();
+        eager.sweep_to(reach, u32::MAX).unwrap();
+        let block = leader.propose(leader.steps(), 0, Vec::new(), Vec::new(), &|| true).unwrap().block;
+        assert!(voter.follow(&block, true).unwrap());
+        voter.apply(&block).unwrap();
+        state.draft().unwrap().apply(&block).unwrap();
+        if !self.stager.has_lost_file() {
+            assert_eq!((leader.unstaged_weight(), voter.unstaged_weight()), (0, 0));
+            assert_eq!(leader.steps() > 0, eager.steps() > 0);
+            let [adopted, swept] = [leader, eager].map(|it| it.position_after(u32::MAX));
+            assert!(adopted == swept || state.next_ceiling().unwrap().items.is_some());
+        }
     }
 
     fn unused_files(&self) -> Vec<String> {
@@ -267,6 +292,35 @@ proptest! {
             follower.sweep(20);
         }
         follower.ends_as_offline();
+    }
+}
+
+/// The ceiling is soon overdue, and the cursor then passes new items freely. In a return most items are new.
+#[test]
+fn a_chunk_that_keeps_to_the_reach_converts_nothing_in_a_return_or_under_a_ceiling() {
+    for (runtime, items) in [("marrow-v2", 40), ("marrow-v2", 400), ("marrow-v3", 25), ("marrow-v3", 400)] {
+        let (ledger, returns) = (accounts(2000, 500), runtime == "marrow-v2");
+        let mut chain = if returns { Chain::new(&ledger) } else { Chain::on_v2(&ledger) };
+        chain.prepare_as(runtime, if returns { Mode::Provisional } else { Mode::Final });
+        let paying = |chain: &mut Chain, payers: std::ops::Range<u64>| {
+            chain.block(0, &Vec::from_iter(payers.map(|it| transfer(&format!("a{it}"), "a1", 1))));
+        };
+        paying(&mut chain, 2..60);
+        if returns {
+            chain.prepare_as("marrow-v1", Mode::Return);
+            chain.block(0, &[]);
+        } else {
+            (0..19).for_each(|it| paying(&mut chain, 100 * it + 60..100 * it + 160));
+        }
+        chain.decide(Action::Pace(Ceiling { steps: None, items: Some(items) }));
+        let (stager, before_h) = (Stager::new(chain.store.clone()), chain.state.clone());
+        let mut follower = Follower { chain, stager, before_h };
+        let blocks = (0..200).find(|_| {
+            follower.stage_all();
+            follower.lead(None, &[]);
+            follower.chain.phase() == Phase::Finished
+        });
+        assert!(blocks.is_some() && follower.chain.old_items() == 0);
     }
 }
 

@@ -34,6 +34,16 @@ pub fn sweep_fuse(params: &Params) -> Duration {
     fuse(params) / 2
 }
 
+/// Adopting work takes under a twentieth as long as staging it. So what is staged in so many slots fits one splice.
+const SPLICED_SLOTS: u32 = 3;
+
+/// The most steps that a node takes in one splice, if it stages so many in a slot and its `last` splice had these steps and
+/// this time. A block's weight bounds them too, but not if steps cost far more than they weigh.
+pub fn most_spliced(rate: u32, last: (u32, Duration), params: &Params) -> u32 {
+    let shown = (u128::from(last.0) * sweep_fuse(params).as_nanos()).checked_div(last.1.as_nanos());
+    rate.saturating_mul(SPLICED_SLOTS).max(shown.unwrap_or(0).try_into().unwrap_or(u32::MAX))
+}
+
 /// How long before the slot a node adopts its steps and reports them.
 ///
 /// A leader starts a budget before the slot at the earliest, and the report must reach it.

@@ -28,10 +28,6 @@ const LEAST_TRICKLING_RATE: u32 = 6;
 const LONG_ABSENCE_BLOCKS: Height = 20;
 const LONG_ABSENCE_PERCENT: u64 = 66;
 
-/// Adopting work takes about a thirtieth as long as staging it. So a splice takes what the slowest stages in so many slots
-/// at most, which is under a third of its budget.
-const SPLICED_SLOTS: u32 = 3;
-
 /// A validator is slow if it stages under this percent of the median's rate.
 const SLOW_PERCENT: u64 = 70;
 
@@ -77,6 +73,7 @@ pub struct Reports {
     identity: Option<PublicKey>,
     next: Next,
     own: Word,
+    own_splice: u32,
     others: BTreeMap<PublicKey, Peer>,
     /// The steps of the last blocks.
     taken: BTreeMap<Height, u32>,
@@ -90,6 +87,7 @@ struct Peer {
     /// These come just before the report that they belong to.
     staged: Option<Staged>,
     reach: Option<Position>,
+    splice: Option<u32>,
     word: Option<Word>,
 }
 
@@ -119,6 +117,7 @@ impl Reports {
             identity,
             next: Next::default(),
             own: Word { height: 0, ready: 0, staged: Staged::UNKNOWN, reach: None },
+            own_splice: u32::MAX,
             others: BTreeMap::new(),
             taken: BTreeMap::new(),
             owed: 0,
@@ -175,9 +174,14 @@ impl Reports {
         }
     }
 
-    /// Keeps where another validator's staged work ends.
-    pub fn hear_reach(&mut self, from: PublicKey, reach: Position) {
-        self.others.entry(from).and_modify(|peer| peer.reach = Some(reach));
+    /// Keeps where another validator's staged work ends, and the most steps that it takes in one splice.
+    pub fn hear_reach(&mut self, from: PublicKey, reach: Position, splice: u32) {
+        self.others.entry(from).and_modify(|peer| (peer.reach, peer.splice) = (Some(reach), Some(splice)));
+    }
+
+    /// Notes the latter for this node.
+    pub fn set_own_splice(&mut self, steps: u32) {
+        self.own_splice = steps;
     }
 
     /// Notes the steps of a block that this node has run, which come off every earlier report.
@@ -214,7 +218,8 @@ impl Reports {
         };
         let reaches = self.words().map(|(_, it)| it.reach.clone().unwrap_or_default());
         let [lowest, of_quorum, own] = self.bounds(reaches.collect(), own.clone());
-        let spliced = ranked(&standing, 0, |it| it.rate).saturating_mul(SPLICED_SLOTS);
+        let splices = standing.iter().filter_map(|it| self.others.get(&it.identity?)?.splice);
+        let spliced = splices.fold(self.own_splice, u32::min);
         let halved =
             |most: u32| if failed == 0 { most } else { most.min(self.own.ready).unbounded_shr(failed) };
         Plan::Ends([

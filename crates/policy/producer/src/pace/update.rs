@@ -15,8 +15,8 @@ pub enum Update {
     Guess(u64),
     /// How far the sender has staged.
     Staged(Staged),
-    /// Where that ends. Only validators of protocol 6 send it.
-    Reach(Position),
+    /// Where that ends, and the most steps that it takes in one splice. Only validators of protocol 6 send it.
+    Reach(Position, u32),
     /// The steps that the sender has run for a block.
     Report(Report),
 }
@@ -89,7 +89,7 @@ impl Update {
             Self::Clock(time_ms) => encode(&(CLOCK, time_ms)),
             Self::Guess(time_ms) => encode(&(GUESS, time_ms)),
             Self::Staged(staged) => encode(&(STAGED, staged)),
-            Self::Reach(position) => encode(&(REACH, position)),
+            Self::Reach(position, steps) => encode(&(REACH, position, steps)),
             Self::Report(report) => encode(report),
         }
     }
@@ -97,7 +97,7 @@ impl Update {
     /// Reads a message, unless it is malformed.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         if let Some(position) = bytes.strip_prefix(&REACH.to_le_bytes()) {
-            return borsh::from_slice(position).ok().map(Self::Reach);
+            return borsh::from_slice(position).ok().map(|(position, steps)| Self::Reach(position, steps));
         }
         match (borsh::from_slice(bytes), borsh::from_slice(bytes)) {
             (Ok((CLOCK, time_ms)), _) => Some(Self::Clock(time_ms)),

@@ -5,10 +5,9 @@ use crate::{
     Answer, Disagreement, Output, Request, Ticket, Work,
     ahead::{Ahead, Prepared},
     job::{Executed, Outcome},
-    pace::{Next, Report, Staged, Update},
+    pace::{Next, Report, Staged, Update, most_spliced},
     staging::{Piece, Staging, is_migrating},
 };
-use std::time::Duration;
 use stepwise_engine::{Fault, State};
 
 impl Producer {
@@ -143,7 +142,8 @@ impl Producer {
         let is_live = is_paced && (0..2).any(|more| self.reports.ready_for(state.height() + more).is_some());
         (self.last_commit, self.last_run) = (Some(self.now), Some(self.now));
         self.last_calls = (transactions as u32, work.execution);
-        self.last_splice = if state.rules().ends_chunks_at_keys { work.sweep } else { Duration::ZERO };
+        let splice = state.rules().ends_chunks_at_keys.then_some((state.header().sweep_steps, work.sweep));
+        self.last_splice = splice.unwrap_or_default();
         let staging = self.staging.as_mut().expect("a state is kept during its commit");
         work.staging = staging.committed(&state);
         self.standing.committed(state.height(), &work, is_live, &self.params);
@@ -153,7 +153,7 @@ impl Producer {
     }
 
     /// Says how far this node has come for the block that it has prepared, and keeps that to compare others with.
-    fn report(&mut self, ahead: &Ahead, Prepared { ready, staged, reach }: Prepared) {
+    fn report(&mut self, ahead: &Ahead, Prepared { ready, staged, reach, splices }: Prepared) {
         let (parent, staged) = (ahead.draft.parent(), Staged { steps: staged, rate: self.rate() });
         let height = parent.height() + 1;
         let enacted_at = parent.system().open_migration().map(|it| it.enacted_at);
@@ -164,10 +164,12 @@ impl Producer {
             can_be_staged: ahead.can_be_staged,
         };
         self.reports.ran(parent.height(), parent.header().sweep_steps);
-        if self.reports.set_own(next, ready, staged, reach.clone()) {
+        let splice = most_spliced(staged.rate, self.last_splice, parent.params());
+        self.reports.set_own_splice(splice);
+        if self.reports.set_own(next, ready, staged, reach.clone().filter(|_| splices)) {
             let report = Report::new(height, ready, parent.limits().transfers());
-            let words =
-                [Some(Update::Staged(staged)), reach.map(Update::Reach), Some(Update::Report(report))];
+            let reach = reach.map(|reach| Update::Reach(reach, splice));
+            let words = [Some(Update::Staged(staged)), reach, Some(Update::Report(report))];
             self.outputs.extend(words.into_iter().flatten().map(Output::Say));
         }
     }

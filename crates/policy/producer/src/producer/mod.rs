@@ -52,9 +52,9 @@ pub struct Producer {
     now: Duration,
     /// When the last block was committed.
     last_commit: Option<Duration>,
-    /// Its transactions and how long they ran, and the time of its splice.
+    /// Its transactions and how long they ran, and the same for the steps of its splice.
     last_calls: (u32, Duration),
-    last_splice: Duration,
+    last_splice: (u32, Duration),
     /// When a job on a block last started or ended, apart from preparing and building. A leader that was paused
     /// builds before it hears that its view is over.
     last_run: Option<Duration>,
@@ -101,7 +101,7 @@ impl Producer {
             now: Duration::ZERO,
             last_commit: None,
             last_calls: Default::default(),
-            last_splice: Duration::ZERO,
+            last_splice: Default::default(),
             last_run: None,
             outputs: Vec::new(),
         }
@@ -124,7 +124,7 @@ impl Producer {
             Event::Warmed => self.is_cold = false,
             Event::Heard(peer, Update::Report(report)) => self.reports.hear(peer, &report),
             Event::Heard(peer, Update::Staged(staged)) => self.reports.hear_staged(peer, staged),
-            Event::Heard(peer, Update::Reach(reach)) => self.reports.hear_reach(peer, reach),
+            Event::Heard(peer, Update::Reach(reach, splice)) => self.reports.hear_reach(peer, reach, splice),
             Event::Heard(_, Update::Clock(_) | Update::Guess(_)) => {}
             Event::Asked(ticket, Request::Prepare { parent }) => {
                 self.stop_preparing(Answer::Unknown);
@@ -180,7 +180,7 @@ impl Producer {
             (calls.try_into().unwrap_or(u32::MAX), limits.transfers().try_into().unwrap_or(u32::MAX));
         let known = time * (calls.min(last) + FIXED_CALLS) / (last + FIXED_CALLS);
         let more = fuse * calls.min(full).saturating_sub(last) / full.max(1);
-        (self.last_splice + known + more)
+        (self.last_splice.1 + known + more)
             .clamp(if is_enactment { fuse } else { Duration::ZERO }, self.params.budget())
     }
 

@@ -144,14 +144,15 @@ fn false_report(world: &World, report: &[u8]) -> Bytes {
             let [steps, rate] = [steps, rate].map(|truth| world.pick(&[0, truth, u32::MAX]));
             return Update::Staged(Staged { steps, rate }).encode().into();
         }
-        Update::Reach(_) if world.scenario.has_idle_liars => {
-            return Update::Reach(Position::default()).encode().into();
+        Update::Reach(..) if world.scenario.has_idle_liars => {
+            return Update::Reach(Position::default(), 0).encode().into();
         }
-        Update::Reach(truth) => {
+        Update::Reach(truth, splice) => {
             let odd =
                 Position { key: vec![world.below(256) as u8; world.below(200)], done: 7, ..truth.clone() };
             let lies = [Position::default(), truth, odd, Position::HIGHEST];
-            return Update::Reach(lies[world.below(lies.len())].clone()).encode().into();
+            let lie = lies[world.below(lies.len())].clone();
+            return Update::Reach(lie, world.pick(&[0, splice, u32::MAX])).encode().into();
         }
         Update::Report(report) => report,
     };

@@ -271,8 +271,8 @@ impl Stager {
         look().unwrap_or_default()
     }
 
-    /// The position up to which the blocks after `state` only adopt, if the next one has a migration. Work that no stager can
-    /// take ahead counts as reached, since it takes its full cost from the block.
+    /// The position up to which it has done all that a stager can for the blocks after `state`, if the next one has a
+    /// migration. [`crate::Draft::adopt_to`] stops before the rest.
     pub fn reach(&self, state: &State) -> Option<Position> {
         self.reach_of(&self.0.shelf.published, state)
     }

@@ -155,7 +155,7 @@ impl Stretch {
     }
 
     /// The key at which a group starts. Past the last, where the stretch ends.
-    fn edge(&self, group: usize) -> Option<&[u8]> {
+    pub fn edge(&self, group: usize) -> Option<&[u8]> {
         self.groups.get(group).map(|group| &group.from[..]).or(self.until.as_deref())
     }
 

@@ -114,7 +114,7 @@ impl Table {
     }
 
     /// Brings the stretches level with `tree` on all cores, joins them, and lays them over it at once.
-    fn splice(
+    pub fn splice(
         &self,
         units: Units<'_>,
         tree: &Tree,
@@ -167,7 +167,34 @@ impl Table {
         })
     }
 
-    /// The same for the one parked unit at which `extent` starts.
+    /// Whether the unit with this key is staged.
+    pub fn has_unit(&self, range: Range, key: &[u8]) -> bool {
+        !self.stretches_from(range, key).is_empty()
+    }
+
+    /// Whether the group at the start of `extent` had old units when it was last level, if it is staged. It comes after the
+    /// key at which that group ends, or else the first that had some.
+    pub fn like_groups<'a>(&'a self, extent: Extent<'a>) -> Option<(Option<&'a [u8]>, bool)> {
+        let mut end = None;
+        for stretch in self.stretches_in(extent) {
+            let first = if end.is_none() { stretch.group_of(extent.from) } else { 0 };
+            for group in first..stretch.groups.len() {
+                let has_left = stretch.left.iter().any(|left| stretch.group_of(&left.key) == group);
+                if has_left || stretch.groups[group].sums.replaced > 0 {
+                    return Some(end.map_or((stretch.edge(group + 1), true), |end| (end, false)));
+                }
+                end = Some(stretch.edge(group + 1));
+            }
+        }
+        end.map(|end| (end, false))
+    }
+
+    /// Whether any parked unit is staged. The stager takes them in order.
+    pub fn has_retries(&self) -> bool {
+        !self.retries.is_empty()
+    }
+
+    /// The same as [`Self::pass`] for the one parked unit at which `extent` starts.
     pub fn retry(
         &self,
         units: Units<'_>,
@@ -192,10 +219,24 @@ impl Table {
         limit: Limit,
         adopted: &mut Adopted,
     ) -> Option<Turn> {
-        let staged = self.turns(key, bookmark).first().filter(|it| it.fits(limit, units.step_weight))?;
+        let staged = self.fitting_turn(units, (key, bookmark), limit)?;
         let turn = adopted.from(&staged.seal, || staged.on(tree).map(Some))?;
         adopted.weight += turn.weight.min(units.step_weight);
         Some(turn)
+    }
+
+    /// Whether it is.
+    pub fn has_turn(&self, units: Units<'_>, job: (&[u8], &Bookmark), limit: Limit) -> bool {
+        self.fitting_turn(units, job, limit).is_some()
+    }
+
+    fn fitting_turn(
+        &self,
+        units: Units<'_>,
+        (key, bookmark): (&[u8], &Bookmark),
+        limit: Limit,
+    ) -> Option<&Arc<StagedTurn>> {
+        self.turns(key, bookmark).first().filter(|it| it.fits(limit, units.step_weight))
     }
 
     /// Takes the next step of the merge of runs, if it is staged.
@@ -206,15 +247,22 @@ impl Table {
         limit: Limit,
         adopted: &mut Adopted,
     ) -> Option<Filed> {
-        let step_weight = self.terms.as_ref()?.step_weight;
-        let staged = self
-            .merges_from(migration.merging(step_weight)?)
-            .first()
-            .filter(|it| limit.weight == step_weight && it.filed.visited <= limit.items)?;
+        let staged = self.fitting_merge(migration, limit)?;
         *tree = adopted.from(&staged.seal, || staged.on(tree))?;
         migration.filing = Some(staged.to.clone());
         adopted.weight += staged.filed.weight;
         Some(Filed { bytes: 0, ..staged.filed })
+    }
+
+    /// Whether it is.
+    pub fn has_merge(&self, migration: &Migration, limit: Limit) -> bool {
+        self.fitting_merge(migration, limit).is_some()
+    }
+
+    fn fitting_merge(&self, migration: &Migration, limit: Limit) -> Option<&Arc<StagedMerge>> {
+        let step_weight = self.terms.as_ref()?.step_weight;
+        let next = self.merges_from(migration.merging(step_weight)?).first();
+        next.filter(|it| limit.weight == step_weight && it.filed.visited <= limit.items)
     }
 
     /// The turns of the account with this key, from a bookmark on.
