@@ -2,7 +2,7 @@
 
 use crate::{
     Fault, Keyring, Owner, Parked, PaymentRecord, Protocols, SigningKeys, System, item::account_key,
-    migration::fold::Bookmark, migration::handovers::Handover,
+    migration::fold::Bookmark, migration::handovers::Handover, registers::Filing,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -44,6 +44,7 @@ const JOBS: &[u8] = b"jobs-v1";
 const URGED: &[u8] = b"jobs-urged";
 const NEWEST_FIRST: &[u8] = b"jobs-newest-first";
 const FILING: &[u8] = b"filing";
+const WHOLE: &[u8] = b"filing-whole";
 const BOOKMARK: &[u8] = b"bookmark-v1/";
 
 /// The genesis document and the open motions can outgrow a record, so they are stored in parts.
@@ -136,6 +137,7 @@ impl Changes {
             self.0.insert(epoch_key(epoch.number), Some(encode(&**epoch)));
         }
         self.0.insert(FILING.to_vec(), system.open_migration().and_then(|it| it.filing.as_ref()).map(encode));
+        self.0.insert(WHOLE.to_vec(), system.open_migration().and_then(|it| it.whole()).map(encode));
         let jobs = system.open_migration().map(|migration| &migration.jobs);
         self.unless_default(URGED, &jobs.map_or(0, |jobs| jobs.urged));
         self.unless_default(NEWEST_FIRST, &jobs.is_some_and(|jobs| jobs.is_newest_first));
@@ -331,7 +333,8 @@ pub(crate) fn system(tree: &Tree, genesis: &Genesis) -> Result<System, Fault> {
     system.correction_follows = record(tree, CORRECTION_FOLLOWS)?.flatten();
     system.writes_listed_from = record(tree, WRITES_LISTED_FROM)?.flatten();
     if let Some(migration) = system.open_migration_mut() {
-        migration.filing = record(tree, FILING)?;
+        let whole = record(tree, WHOLE)?;
+        migration.filing = record(tree, FILING)?.map(|filing| Filing { whole, ..filing });
         migration.jobs.urged = record(tree, URGED)?.unwrap_or_default();
         migration.jobs.is_newest_first = record(tree, NEWEST_FIRST)?.unwrap_or_default();
     }

@@ -382,6 +382,7 @@ impl State {
         }
         let mut first = Conversion::new(compiled(old_code)?, compiled(&converters[0])?)
             .counted_by(definers[0].iter().map(compiled).collect::<Result<_, _>>()?);
+        first.makes_runs = migration.whole().is_none();
         if *reversible > 0 {
             first = first.checked_by(inverse_of(old_code, &converters[..*reversible], definers, compiled)?);
         }

@@ -62,7 +62,7 @@ pub enum Leg {
     Entries,
     /// The cursor is past every item.
     Passed,
-    /// It merges the cells of new registers.
+    /// It completes new registers.
     Merging,
     /// It deletes the cells of retired ones.
     Deleting,

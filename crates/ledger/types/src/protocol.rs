@@ -132,6 +132,8 @@ pub struct Rules {
     pub changes_capacity: bool,
     /// A block names the position at which its sweep ends, and adopting that takes from the block weight.
     pub ends_chunks_at_keys: bool,
+    /// Whether new indexes and sums are stored whole after the last item, and not merged from runs of conversions' cells.
+    pub builds_registers_whole: bool,
     /// Of the large accounts that only queries wait for, the first and the last that was asked for take turns, and not all.
     pub alternates_demands: bool,
     /// A block may hold calls of envelopes, and the state keeps the records of their payment ids.
@@ -213,6 +215,7 @@ const PROTOCOL_1: Rules = Rules {
     attests_terms: false,
     changes_capacity: false,
     ends_chunks_at_keys: false,
+    builds_registers_whole: false,
     alternates_demands: false,
     has_envelopes: false,
     weighs_honestly: false,
@@ -310,6 +313,7 @@ const PROTOCOL_6: Rules = Rules {
     attests_terms: true,
     changes_capacity: true,
     ends_chunks_at_keys: true,
+    builds_registers_whole: true,
     alternates_demands: true,
     has_envelopes: true,
     allowance_quarters: 64,

@@ -137,6 +137,7 @@ impl Staging {
 
     /// Notes a commit, and gives the processor time that staging took in its slot.
     pub fn committed(&mut self, state: &State) -> Duration {
+        self.stager.note_commit(state);
         // After the last block of a migration, the stager has its files to free.
         let was_migrating = mem::replace(&mut self.was_migrating, is_migrating(state));
         let was_preparing =

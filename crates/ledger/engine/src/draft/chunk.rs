@@ -169,8 +169,9 @@ impl Draft {
     }
 }
 
-/// No stager sees further than the last item before a block has passed that.
+/// No stager sees the runs of a register before a block has passed the last item.
 fn end_of_items(stage: &Stage) -> Position {
-    let migration = stage.system.open_migration().filter(|_| !stage.has_begun_filing);
+    let migration =
+        stage.system.open_migration().filter(|it| !stage.has_begun_filing && it.whole().is_none());
     migration.map_or(Position::HIGHEST, |migration| migration.on_leg(Leg::Passed, 0))
 }

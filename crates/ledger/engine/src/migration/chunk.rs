@@ -12,10 +12,12 @@ use crate::{
     migration::stager::Adopted,
     migration::sweep::{Stage, Sweep, broken},
     migration::unit::{Left, Pass},
-    records, weight,
+    records,
+    registers::{Completed, Filing, Whole, complete, most_cells},
+    weight,
 };
 use std::sync::Arc;
-use stepwise_state::{Extent, Limit, MAX_KEY_BYTES, Range, Tree};
+use stepwise_state::{Extent, Limit, MAX_KEY_BYTES, Range, Spans, Tree};
 use stepwise_types::{Hash, Leg, Phase, Position, limits::MAX_PARKED};
 use stepwise_vm::abi::{Register, RegisterKind};
 
@@ -25,7 +27,7 @@ const STAGED_PER_UNIT: u64 = 32;
 /// Work that the block does itself is so many times as dear.
 pub(crate) const IN_BLOCK: u64 = 64;
 
-/// So is staged work that builds registers, since the block stores the run of its cells.
+/// So is staged work whose cells the block stores as a run.
 const WITH_CELLS: u64 = 24;
 
 /// A turn, and a step of a merge, is a splice of its own. It costs what so many staged steps do.
@@ -50,6 +52,7 @@ enum Next {
     Retry,
     Turn(Job),
     Units,
+    Registers,
     Filing,
 }
 
@@ -91,6 +94,7 @@ impl Sweep<'_> {
             Next::Units => {
                 migration.cursor.position().is_some_and(|(range, key)| staged.has_unit(range, key))
             }
+            Next::Registers => migration.whole().is_some_and(|whole| staged.count_for(whole).is_some()),
             Next::Filing => staged.has_merge(migration, Limit { weight: units.step_weight, ..limit }),
         }
     }
@@ -110,6 +114,7 @@ impl Sweep<'_> {
                 }
                 Next::Turn(job) => self.work_on(&mut stage, job, limit)?,
                 Next::Units => self.pass_units(&mut stage, until, limit)?,
+                Next::Registers => self.complete_registers(&mut stage, aim.end, limit)?,
                 Next::Filing => {
                     stage.store_cells()?;
                     stage.has_begun_filing = true;
@@ -154,7 +159,9 @@ impl Sweep<'_> {
             Some(job) => Next::Turn(job.clone()),
             None if !sweeps => return None,
             None if migration.cursor != Cursor::End || progress.remaining > 0 => Next::Units,
-            None => migration.is_filing().then_some(Next::Filing)?,
+            None if !migration.is_filing() => return None,
+            None if migration.whole().is_some() => Next::Registers,
+            None => Next::Filing,
         };
         let is_useful =
             progress.remaining > 0 || if progress.parked > 0 { retry.is_some() } else { filing.is_some() };
@@ -180,6 +187,7 @@ impl Sweep<'_> {
         let Self { units, .. } = self;
         let merges = |it: &Migration| stage.has_begun_filing && it.merging(units.step_weight).is_some();
         match next {
+            Next::Registers => 1,
             Next::Turn(_) => SPLICE_STEPS,
             Next::Filing if stage.system.open_migration().is_some_and(merges) => SPLICE_STEPS,
             Next::Retry | Next::Filing => IN_BLOCK,
@@ -190,9 +198,41 @@ impl Sweep<'_> {
                 let is_in_entries = stage.position.leg == Leg::Entries;
                 let is_fed =
                     |it: &Register| !is_in_entries || it.is_of_entries() || it.kind == RegisterKind::Pot;
-                if units.conversion.plan().built.iter().any(is_fed) { WITH_CELLS } else { 1 }
+                if units.conversion.makes_runs && units.conversion.plan().built.iter().any(is_fed) {
+                    WITH_CELLS
+                } else {
+                    1
+                }
             }
         }
+    }
+
+    /// Stores the new registers' true cells towards `end`, from the stager's count or else from the records.
+    fn complete_registers(&self, stage: &mut Stage, end: &Position, limit: Limit) -> Result<(), Fault> {
+        let (tree, conversion) = (stage.tree.clone(), self.units.conversion);
+        let whole = stage.migration().whole().cloned().unwrap_or_default();
+        let until =
+            end.key_on_leg_of(&stage.migration().in_filing(&tree)).filter(|it| it.len() <= MAX_KEY_BYTES);
+        let built = conversion.built_keys();
+        let keys = built.and(&Spans::between(&whole.next, until));
+        let take = |count: &Tree| complete(&tree, (count, &built), (&whole.next, until), limit);
+        let staged = self.staged.count_for(&whole).and_then(|count| {
+            let completed = stage.adopted.from(&count.seal, || take(&count.on(&tree, &keys)?).map(Some))?;
+            stage.adopted.weight += completed.weight;
+            Some(completed)
+        });
+        let counted = || take(&conversion.lowest_cells(&tree, &keys, most_cells(limit).saturating_add(1))?);
+        let Completed { mut tree, next, weight, visited } = staged.map_or_else(counted, Ok)?;
+        let migration = stage.migration();
+        migration.filing =
+            Some(Filing { whole: next.map(|next| Whole { next, ..whole }), ..Filing::default() });
+        if migration.whole().is_none() {
+            // It ends the filing at once, unless something is to be deleted.
+            migration.file(&conversion.plan(), &mut tree, Limit { weight: 0, items: 0 })?;
+        }
+        (stage.tree, stage.has_begun_filing) = (tree, true);
+        (stage.weight, stage.visited) = (stage.weight + weight, stage.visited + visited);
+        Ok(())
     }
 
     /// Moves the cursor towards `until`, over all that is staged or one step that is not.

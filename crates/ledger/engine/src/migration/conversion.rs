@@ -29,19 +29,37 @@ pub struct Conversion {
     owner_readers: Option<[Runtime; 2]>,
     /// One for each converter.
     duties: Vec<Duty>,
+    /// Whether the sweep stores the cells of what it converts. Otherwise it builds the registers whole.
+    pub(crate) makes_runs: bool,
 }
 
 impl Conversion {
     /// `old` ran last on the old layout. `first` is the module that changed the layout.
     pub fn new(old: Runtime, first: Runtime) -> Self {
         let (converters, duties) = (vec![first], vec![Duty::Unchecked]);
-        Self { old_definers: vec![old.clone()], old, converters, inverse: None, owner_readers: None, duties }
+        Self {
+            old_definers: vec![old.clone()],
+            old,
+            converters,
+            inverse: None,
+            owner_readers: None,
+            duties,
+            makes_runs: true,
+        }
     }
 
     /// The conversion of a return. `last` ran last on the layout that it leaves.
     pub fn back(last: Runtime, inverse: Inverse) -> Self {
         let (converters, old_definers, owner_readers, duties) = Default::default();
-        Self { old: last, converters, old_definers, inverse: Some(inverse), owner_readers, duties }
+        Self {
+            old: last,
+            converters,
+            old_definers,
+            inverse: Some(inverse),
+            owner_readers,
+            duties,
+            makes_runs: true,
+        }
     }
 
     /// Has an item fail unless `inverse`, whose modules are the first converters, gives back its old bytes.
@@ -92,6 +110,11 @@ impl Conversion {
     /// The modules that define the old layout's cells. A return has none, since it leaves no item behind.
     pub fn old_definers(&self) -> &[Runtime] {
         &self.old_definers
+    }
+
+    /// Those that define the new one's.
+    pub(crate) fn definers(&self) -> &[Runtime] {
+        &self.converters
     }
 
     /// Whether its headers may give money to a pot.

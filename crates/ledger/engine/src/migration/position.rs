@@ -37,6 +37,9 @@ impl Migration {
 
     /// The position once the work on registers has begun.
     pub(crate) fn in_filing(&self, tree: &Tree) -> Position {
+        if let Some(whole) = self.whole() {
+            return Position { key: whole.next.clone(), ..self.on_leg(Leg::Merging, 0) };
+        }
         match self.filing.as_ref().map(|filing| filing.waiting) {
             None => self.on_leg(Leg::Done, 0),
             Some(0) => self.on_leg(Leg::Deleting, tree.totals(Range::Cells).items),

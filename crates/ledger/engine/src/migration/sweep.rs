@@ -63,7 +63,7 @@ impl System {
     pub(crate) fn can_be_staged(&self, step_weight: u64) -> bool {
         self.open_migration().is_some_and(|it| {
             (it.retry.is_none() || it.jobs.all().is_empty() || self.rules().retries_first)
-                && (!it.is_filing() || it.merging(step_weight).is_some())
+                && (!it.is_filing() || it.whole().is_some() || it.merging(step_weight).is_some())
         })
     }
 
@@ -92,6 +92,10 @@ impl State {
             self.height() + 1,
             tree.totals(Range::Headers).items + tree.totals(Range::Entries).items,
         )?;
+        let opened = system.migration.as_mut().filter(|it| it.enacted_at > self.height());
+        if let Some(whole) = opened.and_then(|it| it.filing.as_mut()?.whole.as_mut()) {
+            whole.origin = tree.ledger_root();
+        }
         Ok(system)
     }
 
@@ -177,6 +181,9 @@ impl Stage {
 
     /// Takes the cells of units that have left the old layout.
     fn enter(&mut self, cells: impl Into<Entering>) -> Result<(), Fault> {
+        if self.migration().whole().is_some() {
+            return Ok(());
+        }
         self.cells.extend(cells.into().sorted());
         if self.system.rules().ends_chunks_at_keys { Ok(()) } else { self.store_cells() }
     }

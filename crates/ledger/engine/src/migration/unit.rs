@@ -278,16 +278,15 @@ impl Worker<'_> {
     }
 
     fn convert(&mut self, item: &Item<'_>, out: &mut Vec<u8>) -> Result<(u64, Verdict<Note>), Fault> {
+        let makes_runs = self.units.conversion.makes_runs;
         let Some(accounts) = &mut self.accounts else {
             let converted = self.converter.convert(item, out)?;
             let flag = |reason| Verdict::Flag(Note::Left(Unfolded::Failed(reason)));
-            return Ok((
-                converted.weight,
-                converted.failure.map_or(replaced(self.converter.entering().clone()), flag),
-            ));
+            let cells = if makes_runs { self.converter.entering().clone() } else { CellList::default() };
+            return Ok((converted.weight, converted.failure.map_or(replaced(cells), flag)));
         };
         let run = accounts.convert(&mut self.converter, &[*item], &[], out)?;
-        let cells = entering(&mut self.converter, &[*item], &run, out)?;
+        let cells = entering(self.units, &mut self.converter, &[*item], &run, out)?;
         Ok(verdicts(run, cells).next().expect("the first account is always converted").0)
     }
 
@@ -310,7 +309,9 @@ impl Worker<'_> {
             .unwrap_or_default();
         let Some(accounts) = &mut self.accounts else { return };
         let run = accounts.convert(&mut self.converter, &old, last, &mut decided.values).unwrap_or_default();
-        let Ok(cells) = entering(&mut self.converter, &old, &run, &decided.values) else { return };
+        let Ok(cells) = entering(self.units, &mut self.converter, &old, &run, &decided.values) else {
+            return;
+        };
         let mut verdicts = verdicts(run, cells);
         for (scan, is_old) in scans {
             let next = if is_old { verdicts.next() } else { Some(((0, Verdict::Keep), 0..0)) };
@@ -336,13 +337,17 @@ fn replaced(cells: CellList) -> Verdict<Note> {
     if cells.is_empty() { Verdict::Replace } else { Verdict::ReplaceAndFlag(Note::Cells(cells)) }
 }
 
-/// The entering cells of each of these accounts that was folded.
+/// The entering cells of each of these accounts that was folded, if they go into runs.
 fn entering(
+    units: Units<'_>,
     converter: &mut Converter,
     old: &[Item<'_>],
     run: &FoldedRun,
     values: &[u8],
 ) -> Result<Vec<CellList>, Fault> {
+    if !units.conversion.makes_runs {
+        return Ok(Vec::new());
+    }
     let folded =
         old.iter().zip(&run.accounts).filter_map(|(old, (_, folded))| Some((old, folded.as_ref().ok()?)));
     folded.map(|(old, placed)| converter.entering_by_fold(old, &values[placed.header.clone()])).collect()
@@ -409,8 +414,11 @@ impl Rewriter for Worker<'_> {
             else {
                 break;
             };
-            let verdict =
-                if is_old { replaced(self.converter.entering_in_run(index)) } else { Verdict::Keep };
+            let verdict = match (is_old, self.units.conversion.makes_runs) {
+                (true, true) => replaced(self.converter.entering_in_run(index)),
+                (true, false) => Verdict::Replace,
+                (false, _) => Verdict::Keep,
+            };
             decided.push(self.weigh(weight, scan), verdict, value);
         }
     }

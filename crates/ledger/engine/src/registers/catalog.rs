@@ -1,6 +1,6 @@
 //! Which registers the chain has, which modules define them, and which changes to them it accepts.
 
-use super::{Filing, Plan, counter::has};
+use super::{Filing, Plan, Whole, counter::has};
 use crate::{Fault, State, System};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
@@ -88,7 +88,7 @@ impl System {
         upgrade: &Upgrade,
         converts_from: Option<Layout>,
     ) -> Option<Filing> {
-        let is_repair = self.is_repair(converts_from);
+        let (is_repair, is_allowed) = (self.is_repair(converts_from), self.rules().builds_registers_whole);
         let Catalog { current, previous, pending } = &mut self.v4.catalog;
         if upgrade.layout == self.layout {
             current.modules.extend((is_repair && !current.registers.is_empty()).then_some(upgrade.code_hash));
@@ -98,7 +98,10 @@ impl System {
         *previous = std::mem::replace(current, next);
         let Plan { built, retired, .. } = Plan::between(&previous.registers, &current.registers);
 
-        (built.len() + retired.len() > 0).then(Filing::default)
+        // No count of the records gives what conversions have put into a pot.
+        let is_whole = is_allowed && !built.is_empty() && built.iter().all(|it| it.kind != RegisterKind::Pot);
+        (built.len() + retired.len() > 0)
+            .then(|| Filing { whole: is_whole.then(Whole::default), ..Filing::default() })
     }
 
     /// Whether a module of the layout in force, which converts from that one, would join those that define its cells.

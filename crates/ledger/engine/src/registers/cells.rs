@@ -171,6 +171,13 @@ impl Cells {
         }
     }
 
+    /// The same additions, one for each key.
+    pub fn added_up(mut self) -> CellList {
+        let mut list = CellList::default();
+        self.add_up(|key, _, amount| list.push_stored(key, amount));
+        list
+    }
+
     /// Whether the additions cancel out.
     pub fn is_zero(&mut self) -> bool {
         let mut is_zero = true;

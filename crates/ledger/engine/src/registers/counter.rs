@@ -1,6 +1,7 @@
 //! Asks a layout's modules for a record's cells, and compares those across a change of layout.
 
 use super::{Amount, CellList, Cells, read::ACCOUNT_BYTES};
+use crate::{item::Item, migration::conversion::record};
 use stepwise_types::reason::Reason;
 use stepwise_vm::{
     Failure, Fault, Instance, Metered, Record, Runtime,
@@ -40,13 +41,8 @@ impl Counter {
     }
 
     /// On success, adds a stored item's cells to `out`.
-    pub fn count(&mut self, item: &crate::item::Item<'_>, out: &mut CellList) -> Result<Metered<()>, Fault> {
-        self.count_by(
-            usize::MAX,
-            (crate::migration::conversion::record(item, item.body), item.account_key),
-            |_| 1,
-            out,
-        )
+    pub fn count(&mut self, item: &Item<'_>, out: &mut CellList) -> Result<Metered<()>, Fault> {
+        self.count_by(usize::MAX, (record(item, item.body), item.account_key), |_| 1, out)
     }
 
     /// The same by the first `known` modules. Each cell counts by the `sign` of its register, which is -1, 0 or 1.
@@ -59,6 +55,30 @@ impl Counter {
         out: &mut CellList,
     ) -> Result<Metered<()>, Fault> {
         self.visit(known, keyed.0, |cell| push(cell, keyed, sign(cell.register), out))
+    }
+
+    /// Adds the cells of many stored items by the `sign` of their register. One that cannot be counted has none.
+    pub(crate) fn count_run(
+        &mut self,
+        mut items: &[Item<'_>],
+        sign: impl Fn(u8) -> i8,
+        out: &mut CellList,
+    ) -> Result<(), Fault> {
+        while let Some(first) = items.first().filter(|first| self.counts(first.entry.is_some())) {
+            let records = items.iter().map(|item| (record(item, item.body), item.account_key));
+            let mut done = 0;
+            for ((_, output), keyed) in self.modules[0].cells_run(records.clone().map(|it| it.0)).zip(records)
+            {
+                let Some(cells) = checked(&self.registers, keyed.0, output) else { break };
+                cells.for_each(|cell| push(cell, keyed, sign(cell.register), out));
+                done += 1;
+            }
+            if done == 0 {
+                self.count_by(usize::MAX, (record(first, first.body), first.account_key), &sign, out)?;
+            }
+            items = &items[done.max(1)..];
+        }
+        Ok(())
     }
 
     #[inline]

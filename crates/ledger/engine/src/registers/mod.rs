@@ -5,11 +5,11 @@
 //! Every change is an addition, so the order of changes never matters:
 //!
 //! - A call adds the cells of the records that it leaves, and subtracts those of the records that it found.
-//! - Wherever an old item leaves storage, its conversion's cells enter the registers that are being built. That happens
-//!   exactly once for each item.
+//! - From protocol 6 on, the sweep stores new indexes and sums [whole](whole) after the last item.
+//! - Before that, and in an upgrade with a new pot, a conversion's cells enter the new registers wherever an old item leaves
+//!   storage. They wait in sorted [runs](runs), which the sweep merges after the last item.
 //!
-//! Cells that enter wait in sorted runs, and the sweep merges those before the migration ends. Until then, nothing can
-//! read a register that is being built.
+//! Nothing can read a register while it is being built.
 //!
 //! | Key in `Range::Cells` | Value |
 //! |---|---|
@@ -27,6 +27,7 @@ mod gifts;
 mod packed;
 mod read;
 mod runs;
+mod whole;
 
 pub use books::{Books, Effects};
 pub use catalog::{Catalog, Defined, misfit};
@@ -38,4 +39,6 @@ pub use gifts::{Given, PotCell, is_gift_record, visit_pots};
 pub(crate) use packed::{Entering, Sorted, Tagged};
 pub use read::{Listing, listed};
 pub use runs::Filing;
-pub(crate) use runs::{Filed, RUNS, add};
+pub(crate) use runs::{Filed, RUNS, add, add_changes};
+pub use whole::Whole;
+pub(crate) use whole::{Completed, Recounter, cells_of, complete, most_cells};

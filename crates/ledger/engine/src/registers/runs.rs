@@ -10,7 +10,7 @@
 //! | 0, 0, 1, the run's number, a chunk's number | The start of the next chunk's first key, and packed cells |
 
 use super::{
-    CellList, Cells, Entering, Plan,
+    CellList, Cells, Entering, Plan, Whole,
     books::sum,
     decode_amount,
     gifts::{GIFTS, is_gift_record},
@@ -21,7 +21,7 @@ use crate::{Fault, Migration, weight};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
-use stepwise_state::{Batch, Limit, Range, Spans, Tree};
+use stepwise_state::{Batch, Difference, Limit, Range, Spans, Tree};
 use stepwise_vm::abi::{read_short, write_short};
 
 pub(crate) const RUNS: [u8; 2] = [0, 0];
@@ -44,6 +44,9 @@ pub struct Filing {
     pub runs: u64,
     /// The cells that wait in them.
     pub waiting: u64,
+    /// While it builds the registers whole, and so makes no runs. It has a record of its own.
+    #[borsh(skip)]
+    pub whole: Option<Whole>,
 }
 
 /// What one step of that work did.
@@ -93,11 +96,17 @@ impl Migration {
 
     /// Stores cells that enter the registers which are being built. Gives about how many bytes that writes.
     pub(crate) fn enter(&mut self, tree: &mut Tree, cells: Entering) -> Result<u64, Fault> {
-        if cells.is_empty() {
+        if cells.is_empty() || self.whole().is_some() {
             return Ok(0);
         }
-        let filing = self.filing.as_mut().ok_or_else(|| broken("cells enter a complete register"))?;
-        let (mut run, mut gifts) = (Run::new(filing), Batch::default());
+        self.filing.as_mut().ok_or_else(|| broken("cells enter a complete register"))?.enter(tree, cells)
+    }
+}
+
+impl Filing {
+    /// Stores them as one run.
+    pub(crate) fn enter(&mut self, tree: &mut Tree, cells: Entering) -> Result<u64, Fault> {
+        let (mut run, mut gifts) = (Run::new(self), Batch::default());
         cells.add_up(
             |key, amount| {
                 if is_gift_record(key) { gifts.push(key, amount) } else { run.push(key, amount) }
@@ -107,9 +116,7 @@ impl Migration {
         *tree = tree.insert_bulk(Range::Cells, &gifts)?;
         Ok(run.store(tree)? + gifts.totals(0..gifts.len()).bytes)
     }
-}
 
-impl Filing {
     /// Takes the chunks with the lowest keys. Their cells go to the registers, except for those that lie beyond a chunk
     /// which is left: these make a new run. So with very many runs the merge takes more passes, by itself.
     /// It also gives spans that cover all that it changed.
@@ -178,6 +185,16 @@ pub(crate) fn add(tree: &Tree, cells: CellList) -> Result<Tree, Fault> {
     let mut sorted = Batch::default();
     Cells::from(cells).add_up(|key, _, amount| sorted.push(key, amount));
     add_sorted(tree, &sorted)
+}
+
+/// The same for what the cells among these `keys` have gained from one version of the ledger to another.
+pub(crate) fn add_changes(tree: &Tree, [before, after]: [&Tree; 2], keys: &Spans) -> Result<Tree, Fault> {
+    let mut added = CellList::default();
+    for Difference { key, ours, theirs } in before.differences_in(after, Range::Cells, keys)? {
+        let [was, is] = [ours, theirs].map(|amount| decode_amount(&amount.unwrap_or_default()));
+        added.push(&[&key], is.wrapping_sub(was));
+    }
+    add(tree, added)
 }
 
 /// The same for sorted, distinct ones.

@@ -5,7 +5,7 @@ use crate::{
     Cursor, Fault, Job, Jobs, Migration, Unfolded,
     item::{Item, account_key},
     migration::fold::Bookmark,
-    migration::unit::{Sums, Units},
+    migration::unit::{Sums, Unit, Units},
     records,
     registers::Filing,
 };
@@ -26,6 +26,8 @@ pub(super) struct Frontier {
     retry: Option<Vec<u8>>,
     cursor: Cursor,
     jobs: BTreeMap<Vec<u8>, Bookmark>,
+    /// Whether it lies past registers that are built whole.
+    has_count: bool,
 }
 
 /// The first work that is not staged.
@@ -41,6 +43,8 @@ pub(super) enum Gap {
     Retry(Range, Vec<u8>),
     /// A step of the merge of runs.
     Merge(Filing),
+    /// The count of registers that are built whole.
+    Count,
 }
 
 impl Gap {
@@ -62,8 +66,16 @@ impl Frontier {
         enough: u64,
     ) -> Result<Self, Fault> {
         let (retry, cursor) = (migration.retry.clone(), migration.cursor.clone());
-        let mut frontier =
-            Self { weight: 0, visited: 0, bytes: 0, gap: None, retry, cursor, jobs: BTreeMap::new() };
+        let mut frontier = Self {
+            weight: 0,
+            visited: 0,
+            bytes: 0,
+            gap: None,
+            retry,
+            cursor,
+            jobs: BTreeMap::new(),
+            has_count: false,
+        };
         frontier.gap = frontier.up_to_gap(table, tree, (migration, rules), units, enough)?;
         Ok(frontier)
     }
@@ -71,7 +83,7 @@ impl Frontier {
     /// Where it lies.
     pub fn position(&self, tree: &Tree, migration: &Migration, units: Units<'_>) -> Result<Position, Fault> {
         // The runs of a register are known only once blocks have stored them.
-        let is_last = migration.is_filing() || units.conversion.plan().built.is_empty();
+        let is_last = migration.is_filing() || units.conversion.plan().built.is_empty() || self.has_count;
         Ok(match &self.gap {
             Some(Gap::Merge(filing)) => migration.on_leg(Leg::Merging, filing.waiting),
             None if migration.progress.phase == Phase::Migrating && is_last => migration.on_leg(Leg::Done, 0),
@@ -132,7 +144,9 @@ impl Frontier {
             let next = staged.last().map_or(filing, |last| &last.to);
             return Ok((next.waiting > 0).then(|| Gap::Merge(next.clone())));
         }
-        let Some((range, from)) = migration.cursor.position() else { return Ok(None) };
+        let Some((range, from)) = migration.cursor.position() else {
+            return self.past_count(table, migration, units);
+        };
         for (index, stretch) in table.stretches_from(range, from).iter().enumerate() {
             if self.weight >= enough {
                 break;
@@ -154,7 +168,24 @@ impl Frontier {
             self.add(stretch.sums_of(group..stretch.groups.len()));
             self.cursor = units.unit().cursor_after(stretch.range, stretch.until.clone());
         }
-        Ok((self.cursor != Cursor::End).then(|| Gap::Stretch(self.cursor.clone())))
+        match &self.cursor {
+            Cursor::End => self.past_count(table, migration, units),
+            cursor => Ok(Some(Gap::Stretch(cursor.clone()))),
+        }
+    }
+
+    fn past_count(
+        &mut self,
+        table: &Table,
+        migration: &Migration,
+        units: Units<'_>,
+    ) -> Result<Option<Gap>, Fault> {
+        let Some(whole) = migration.whole().filter(|_| can_count(migration, units)) else { return Ok(None) };
+        let Some(count) = table.count_for(whole) else { return Ok(Some(Gap::Count)) };
+        // Even registers with no cell take a step.
+        self.weight += count.weight_from(&whole.next)?.max(1);
+        (self.bytes, self.has_count) = (self.bytes + count.note.bytes, true);
+        Ok(None)
     }
 
     fn add(&mut self, sums: Sums) {
@@ -201,6 +232,13 @@ impl Frontier {
     fn gap_after(&self, key: &[u8], turns: &[Arc<StagedTurn>]) -> Gap {
         Gap::Turn { key: key.to_vec(), staged: turns.to_vec(), from: self.jobs[key].clone() }
     }
+}
+
+/// Whether a stager can count the migration's registers now. A repair would void that, and a large account in a fold has no
+/// new header before its last turn.
+pub(super) fn can_count(migration: &Migration, units: Units<'_>) -> bool {
+    let is_known = units.unit() == Unit::Item || migration.is_filing();
+    migration.whole().is_some() && migration.progress.parked == 0 && is_known
 }
 
 /// A stretch learns only at its next refresh that a job has converted one of its large accounts.

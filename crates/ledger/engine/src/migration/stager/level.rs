@@ -50,6 +50,7 @@ impl Table {
     pub(super) fn owes_levelling(&self, height: Height, left: u64) -> bool {
         let level = self.stretches.iter().filter(|it| it.level_at == height).count() as u64;
         level * left < self.stretches.len() as u64 * LAG_PART && !self.due(height, left).is_empty()
+            || self.count.as_ref().is_some_and(|count| count.is_due(height, left))
     }
 }
 

@@ -5,9 +5,9 @@
 
 use crate::{
     Fault,
-    registers::{self, CellList, Filed, Filing, RUNS, decode_amount},
+    registers::{self, Filed, Filing, RUNS},
 };
-use stepwise_state::{Difference, Excerpt, Limit, Range, Seal, Spans, Tree};
+use stepwise_state::{Excerpt, Limit, Range, Seal, Spans, Tree};
 
 pub(super) struct StagedMerge {
     pub from: Filing,
@@ -45,13 +45,7 @@ impl StagedMerge {
         if !self.base.differences_in(tree, Range::Cells, &Spans::under([&RUNS[..]]))?.is_empty() {
             return Ok(None);
         }
-        let mut added = CellList::default();
-        for Difference { key, ours, theirs } in
-            self.base.differences_in(tree, Range::Cells, &self.excerpt.spans[Range::Cells as usize])?
-        {
-            let [was, is] = [ours, theirs].map(|amount| decode_amount(&amount.unwrap_or_default()));
-            added.push(&[&key], is.wrapping_sub(was));
-        }
-        registers::add(&tree.overlaid(&self.excerpt)?, added).map(Some)
+        let keys = &self.excerpt.spans[Range::Cells as usize];
+        registers::add_changes(&tree.overlaid(&self.excerpt)?, [&self.base, tree], keys).map(Some)
     }
 }

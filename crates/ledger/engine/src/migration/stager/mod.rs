@@ -9,6 +9,7 @@
 //! Staged work is a cache. With any of it, with none, or with its files changed, a block has the same header.
 
 mod census;
+mod count;
 mod early;
 mod frontier;
 mod job;
@@ -31,8 +32,8 @@ use std::sync::{
     Arc,
     atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
 };
-use stepwise_state::{Range, Store, Tree};
-use stepwise_types::{Leg, Phase, Position, api::StagedWork};
+use stepwise_state::{Base, Range, Store, Tree};
+use stepwise_types::{Height, Leg, Phase, Position, api::StagedWork};
 use table::Terms;
 use work::Work;
 
@@ -61,6 +62,8 @@ struct Shelf {
     published: ArcSwap<Table>,
     /// The same when it was last saved.
     saved: ArcSwap<Table>,
+    /// The ledger before H, until a count of new registers has no use for it.
+    origin: ArcSwapOption<(Height, Base)>,
 }
 
 /// What one call of [`Stager::work`] did.
@@ -98,7 +101,11 @@ impl Stager {
     /// and saves its work. Before H it keeps up to `most_bytes` on disk, or else half of what the migration leaves free.
     pub fn keeping(store: Store, state: &State, most_bytes: Option<u64>) -> Self {
         let table = Arc::new(Table::saved_in(&store, state).unwrap_or_default());
-        Self::with(store, Shelf { published: table.clone().into(), saved: table.into() }, Some(most_bytes))
+        Self::with(
+            store,
+            Shelf { published: table.clone().into(), saved: table.into(), ..Shelf::default() },
+            Some(most_bytes),
+        )
     }
 
     fn with(store: Store, shelf: Shelf, keeping: Option<Option<u64>>) -> Self {
@@ -132,6 +139,7 @@ impl Stager {
             [&shelf.published, &shelf.saved].iter().for_each(|table| table.store(Arc::default()));
             keeping.map_or(Ok(()), |_| store.forget_saved())?;
         }
+        self.note_commit(state);
         self.follow_census(state, give_way)?;
         let count = || self.count(state, give_way);
         let Some(migration) = system.open_migration() else { return Ok(count()?.unwrap_or(Worked::Idle)) };
@@ -170,6 +178,20 @@ impl Stager {
         match worked? {
             Worked::Idle => Ok(count()?.unwrap_or(Worked::Idle)),
             piece => Ok(piece),
+        }
+    }
+
+    /// Shows it a state that the store has just committed. [`Self::work`] may never be given the one before H, and would then
+    /// have to count new registers again.
+    pub fn note_commit(&self, state: &State) {
+        let Shared { store, shelf, .. } = &*self.0;
+        let next = state.next_system().ok();
+        match next.as_ref().and_then(System::open_migration).filter(|it| it.whole().is_some()) {
+            Some(migration) if migration.enacted_at <= state.height() => {}
+            Some(_) => {
+                shelf.origin.store(store.base(state.tree()).map(|base| Arc::new((state.height(), base))))
+            }
+            None => shelf.origin.store(None),
         }
     }
 

@@ -3,6 +3,7 @@
 //! Retries and steps of a merge are left out. They are few, and the next process takes them again.
 
 use super::{
+    count::{Count, CountNote},
     job::{StagedTurn, TurnNote, Turns},
     stretch::{Group, Stretch},
     table::{Table, Terms},
@@ -16,11 +17,12 @@ use stepwise_types::{Hash, Height, encode};
 /// Every save writes all cells again, so a stretch with more than this of them is not saved.
 const MOST_CELL_BYTES: u64 = 64 << 10;
 
-/// It has one excerpt for each stretch, and then one for each turn.
+/// It has one excerpt for each stretch, then the count's, and then one for each turn.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Note<'a> {
     terms: Option<Terms>,
     stretches: Vec<StretchNote<'a>>,
+    count: Option<CountNote>,
     jobs: Vec<JobNote>,
 }
 
@@ -47,7 +49,8 @@ struct JobNote {
 impl Table {
     /// Makes it durable, and gives the size of the index. Its turns are those of the accounts in `tree`.
     pub(super) fn save(&self, store: &Store, tree: &Tree) -> Result<u64, Fault> {
-        let mut note = Note { terms: self.terms.clone(), stretches: Vec::new(), jobs: Vec::new() };
+        let mut note =
+            Note { terms: self.terms.clone(), stretches: Vec::new(), count: None, jobs: Vec::new() };
         let mut excerpts = Vec::new();
         for it in self.stretches.iter().filter(|it| it.cell_bytes() <= MOST_CELL_BYTES) {
             excerpts.push(SavedExcerpt {
@@ -65,6 +68,10 @@ impl Table {
                 bytes: it.bytes,
                 first_bytes: it.first_bytes,
             });
+        }
+        if let Some(Count { note: own, base, excerpt, seal }) = self.count.as_deref().cloned() {
+            excerpts.push(SavedExcerpt { excerpt, seal, base: Some(base) });
+            note.count = Some(own);
         }
         for (key, Turns(turns)) in &self.jobs {
             let saved = |it: &Arc<StagedTurn>| SavedExcerpt {
@@ -85,7 +92,7 @@ impl Table {
     /// What is left of the table that `store` has saved, for a node that goes on from `state`.
     pub(super) fn saved_in(store: &Store, state: &State) -> Option<Self> {
         let Saved { excerpts, note, .. } = store.saved();
-        let (Note { terms, stretches, jobs }, mut excerpts) =
+        let (Note { terms, stretches, count, jobs }, mut excerpts) =
             (borsh::from_slice(&note).ok()?, excerpts.into_iter());
         let stretches = stretches.into_iter().zip(excerpts.by_ref()).filter_map(|(note, saved)| {
             let SavedExcerpt { excerpt, seal, base } = saved?;
@@ -106,6 +113,7 @@ impl Table {
             }))
         });
         let mut table = Self { terms, stretches: stretches.collect(), ..Self::default() };
+        table.count = count.and_then(|note| Count::saved(note, excerpts.next()??)).map(Arc::new);
         // Until then a call may change the account.
         let is_open = state.next_system().is_ok_and(|system| system.open_migration().is_some());
         for JobNote { key, account, turns } in jobs {

@@ -1,6 +1,7 @@
 //! All that is staged at one moment, and how a step adopts from it.
 
 use super::{
+    count::Count,
     job::{StagedTurn, Turns},
     merge::StagedMerge,
     retry::StagedRetry,
@@ -41,6 +42,8 @@ pub(crate) struct Table {
     pub(super) jobs: BTreeMap<Vec<u8>, Turns>,
     /// Each starts where the one before ends.
     pub(super) merges: Vec<Arc<StagedMerge>>,
+    /// The new registers, if they are built whole.
+    pub(super) count: Option<Arc<Count>>,
     /// By the key of the parked unit.
     pub(super) retries: BTreeMap<Vec<u8>, Arc<StagedRetry>>,
 }
@@ -306,6 +309,7 @@ impl Table {
         for Turns(turns) in table.jobs.values_mut() {
             turns.truncate(turns.iter().take_while(|it| it.seal.check().is_ok()).count());
         }
+        table.count.take_if(|it| it.seal.check().is_err());
         table.merges.truncate(self.merges.iter().take_while(|it| it.seal.check().is_ok()).count());
         table
     }
@@ -334,6 +338,7 @@ impl Table {
             .map(|stretch| (stretch.bytes, &stretch.seal))
             .chain(turns)
             .chain(self.merges.iter().map(|merge| (merge.bytes, &merge.seal)))
+            .chain(self.count.iter().map(|count| (count.note.bytes, &count.seal)))
     }
 
     /// The stretches in a row that have keys of `extent`, from the one that has its first.
@@ -346,7 +351,7 @@ impl Table {
 
 impl Adopted {
     /// Takes something from intact files.
-    fn from<T>(&mut self, seal: &Seal, take: impl FnOnce() -> Result<Option<T>, Fault>) -> Option<T> {
+    pub fn from<T>(&mut self, seal: &Seal, take: impl FnOnce() -> Result<Option<T>, Fault>) -> Option<T> {
         if_intact(seal, take).inspect(|_| self.seal.include(seal))
     }
 }

@@ -2,8 +2,9 @@
 
 use super::{
     Shelf, Worked,
+    count::{Count, Counting},
     early::Room,
-    frontier::{Frontier, Gap},
+    frontier::{Frontier, Gap, can_count},
     job::{Lead, StagedTurn, Turns},
     merge::StagedMerge,
     retry::StagedRetry,
@@ -96,6 +97,7 @@ pub(super) struct Work {
     lead: Lead,
     /// The base with the staged steps of the merge.
     merged: Option<Tree>,
+    counting: Option<Counting>,
 }
 
 impl Work {
@@ -119,6 +121,7 @@ impl Work {
             shadows: BTreeMap::new(),
             lead: Lead::default(),
             merged: None,
+            counting: None,
         })
     }
 
@@ -157,6 +160,7 @@ impl Work {
             Piece { work: self, units, height, held, base, shelf, group_weight, weight: 0, bytes: 0 };
         let is_idle = match room {
             _ if !due.is_empty() => piece.level(state.tree(), &due, left).map(|()| false)?,
+            _ if piece.level_count(migration, left)? => false,
             Some(room) => piece.stage_early(migration, &room)?,
             None => piece.stage(state, migration)?,
         };
@@ -320,6 +324,7 @@ impl Piece<'_> {
                     )?;
                 }
                 Some(Gap::Retry(range, key)) => self.retry(range, key)?,
+                Some(Gap::Count) => self.count(migration)?,
                 Some(Gap::Merge(from)) => self.merge(from)?,
                 Some(Gap::Turn { key, staged, from }) => {
                     let shadow = self.work.shadows.remove(&key);
@@ -353,7 +358,8 @@ impl Piece<'_> {
         let may_go_on =
             is_wanted && room.left() > 0 && table.memory() < MEMORY_BYTES && !table.has_too_many_failures();
         let Some((range, from)) = cursor.position().filter(|_| may_go_on) else {
-            return Ok(true);
+            let counts = may_go_on && table.count.is_none() && can_count(migration, self.units);
+            return if counts { self.count(migration).map(|()| false) } else { Ok(true) };
         };
         // A byte that is written weighs one unit at least.
         self.stretch(range, from, self.most_weight().min(room.left())).map(|()| false)
@@ -419,6 +425,50 @@ impl Piece<'_> {
         self.work.piece_weight = Some((stretch.range, piece_weight));
         let place = self.work.table.passed(stretch.range, stretch.from());
         self.work.table.stretches.insert(place, Arc::new(stretch));
+        Ok(())
+    }
+
+    /// Goes on with the count of the new registers.
+    fn count(&mut self, migration: &Migration) -> Result<(), Fault> {
+        let Some(whole) = migration.whole() else { return Ok(()) };
+        let base = (self.height, self.held.clone());
+        let start = |table: &Table| Counting::new(self.units, (migration, whole), base, table.clone());
+        let mut counting = self.work.counting.take().map_or_else(|| start(&self.work.table), Ok)?;
+        let weight = counting.advance(self.units, self.most_weight())?;
+        self.write_count(&mut counting.count, weight.max(1))?;
+        match counting.is_done() {
+            true => self.work.table.count = Some(Arc::new(counting.count)),
+            false => self.work.counting = Some(counting),
+        }
+        Ok(())
+    }
+
+    /// Brings that count level if it is due, or drops it, and says whether it did either.
+    fn level_count(&mut self, migration: &Migration, left: u64) -> Result<bool, Fault> {
+        let (Work { table, counting, .. }, origin) = (&mut *self.work, self.shelf.origin.load_full());
+        let has_use = |count: &Count| count.note.level_at + 1 < migration.enacted_at;
+        let begun = table.count.as_deref().or(counting.as_ref().map(|it| &it.count));
+        if self.height >= migration.enacted_at && !begun.is_some_and(has_use) {
+            self.shelf.origin.store(None);
+        }
+        counting.take_if(|_| migration.whole().is_none());
+        let is_lost = |whole| self.height >= migration.enacted_at && table.count_for(whole).is_none();
+        let is_due =
+            |count: &Arc<Count>| count.is_due(self.height, left) || migration.whole().is_none_or(is_lost);
+        let Some(count) = table.count.clone().filter(is_due) else { return Ok(false) };
+        let base = (self.height, self.held.clone());
+        let follow = |whole| count.following(self.units, (migration, whole), &base, origin.as_deref());
+        // If the fault was not in its files or its base's, counting anew meets that too.
+        let level = migration.whole().and_then(|whole| follow(whole).ok()?);
+        let written = level.map(|(mut count, weight)| self.write_count(&mut count, weight).map(|()| count));
+        self.work.table.count = written.transpose()?.map(Arc::new);
+        self.work.note_change(0);
+        self.flush().map(|()| true)
+    }
+
+    fn write_count(&mut self, count: &mut Count, weight: u64) -> Result<(), Fault> {
+        let (bytes, seal) = self.write(&count.excerpt, &count.seal, weight)?;
+        (count.note.bytes, count.seal) = (count.note.bytes + bytes, seal);
         Ok(())
     }
 

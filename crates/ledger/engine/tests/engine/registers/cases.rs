@@ -219,7 +219,8 @@ fn a_return_takes_the_first_inverse_that_keeps_the_cells_and_brings_back_the_old
 
 #[test]
 fn a_merge_ends_however_many_runs_it_has_and_however_little_a_step_may_take() {
-    let mut run = Run::new(&[]);
+    // From protocol 6 on only an upgrade with a pot makes runs.
+    let mut run = Run::on(5, &[]);
     let open = Vec::from_iter(
         (0..2100).map(|it| json!({"open": {"account": format!("b{it}"), "owner": it % 200, "cash": it}})),
     );

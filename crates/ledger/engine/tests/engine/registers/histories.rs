@@ -3,9 +3,15 @@
 use super::*;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
-fn play(seed: u64) {
+/// A follower that `keeps` its work is a node's: it starts at the upload, and goes on after a restart.
+fn play(seed: u64, keeps: bool) {
     let (random, mut run) =
         (&mut SmallRng::seed_from_u64(seed), Run::new(&[BY_OWNER, POSITION][..(seed % 3) as usize]));
+    let stager = |run: &Run| match keeps {
+        true => Stager::keeping(run.chain.store.clone(), &run.chain.state, None),
+        false => Stager::new(run.chain.store.clone()),
+    };
+    run.stager = stager(&run);
     for _ in 0..100 {
         let system = run.chain.state.system().clone();
         let is_migrating = system.open_migration().is_some();
@@ -28,11 +34,15 @@ fn play(seed: u64) {
             20 => {
                 run.chain.disk.crash(seed);
                 run.chain.restart();
-                run.stager = Stager::new(run.chain.store.clone());
+                run.stager = stager(&run);
             }
             _ => {}
         }
-        (0..random.random_range(0..5)).for_each(|_| _ = run.stager.work(&run.chain.state, &|| ()).unwrap());
+        if keeps {
+            run.chain.state.compile_ahead().unwrap();
+        }
+        (0..random.random_range(0..if keeps { 40 } else { 5 }))
+            .for_each(|_| _ = run.stager.work(&run.chain.state, &|| ()).unwrap());
         // Only a large block runs on several threads.
         let count = if random.random_ratio(1, if is_migrating { 30 } else { 6 }) { 80 } else { 4 };
         let calls = Vec::from_iter((0..count).map(|_| run.model.any_call(random)));
@@ -51,6 +61,15 @@ fn every_history_means_what_the_model_does() {
     let seeds = std::env::var("HISTORIES").map_or(24, |count| count.parse().unwrap());
     for seed in 0..seeds {
         println!("seed {seed}");
-        play(seed);
+        play(seed, false);
+    }
+}
+
+#[test]
+fn so_does_every_history_whose_registers_are_counted_before_h() {
+    let seeds = std::env::var("HISTORIES").map_or(5, |count| count.parse().unwrap());
+    for seed in 100..100 + seeds {
+        println!("seed {seed}");
+        play(seed, true);
     }
 }

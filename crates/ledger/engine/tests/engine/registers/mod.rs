@@ -2,6 +2,7 @@
 
 mod cases;
 mod histories;
+mod whole;
 
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +13,7 @@ use stepwise_fixtures::{
 };
 use stepwise_state::Range;
 use stepwise_types::{
-    Hash, Outcome, Phase,
+    Hash, Outcome, Phase, Protocol,
     governance::{Action, Ceiling, Message, Mode, Upgrade},
 };
 
@@ -34,8 +35,12 @@ struct Run {
 
 impl Run {
     fn new(registers: &[u8]) -> Self {
+        Self::on(Protocol::newest().version, registers)
+    }
+
+    fn on(protocol: u32, registers: &[u8]) -> Self {
         let first = Tally::new(1, registers);
-        let chain = Chain::of_code(&first.code());
+        let chain = Chain::of_code_on(protocol, &first.code());
         let mut run = Self {
             stager: Stager::new(chain.store.clone()),
             chain,

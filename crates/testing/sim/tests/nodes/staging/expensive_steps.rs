@@ -275,51 +275,48 @@ fn a_fold_of_very_dear_steps_ends_in_time_beside_a_silent_liar() {
 }
 
 /// Builds v4's index under a ceiling on items, and gives the longest block of the merge. Unstaged, one step takes the budget.
-fn longest_merge(items: u64) -> Duration {
+fn longest_merge(protocol: Protocol, items: u64) -> Duration {
     const SMALL_STEP: u64 = 8000;
     let mut longest = None;
-    simulate_unprepared(
-        genesis_of(200, 100_000_000, SMALL_STEP),
-        Protocol::newest(),
-        4,
-        1,
-        async |cluster| {
-            before_a_fold(cluster, &[]).await;
-            cluster.reach(authorize_fold(cluster, Ceiling::default()).await, ALL).await;
-            cluster.until("on v3", || cluster.phase(0) == Some(Phase::Finished)).await;
-            let sweeping = |weight: u64| BUDGET * weight as u32 / SMALL_STEP as u32;
-            for &index in ALL {
-                cluster.node(index).model_costs(move |effort| match effort {
-                    Effort::Staging { weight, .. } => sweeping(weight),
-                    Effort::Step { unstaged_weight } => sweeping(unstaged_weight + SMALL_STEP / 25),
-                    _ => cost(effort, 1),
-                });
+    simulate_unprepared(genesis_of(200, 100_000_000, SMALL_STEP), protocol, 4, 1, async |cluster| {
+        before_a_fold(cluster, &[]).await;
+        cluster.reach(authorize_fold(cluster, Ceiling::default()).await, ALL).await;
+        cluster.until("on v3", || cluster.phase(0) == Some(Phase::Finished)).await;
+        let sweeping = |weight: u64| BUDGET * weight as u32 / SMALL_STEP as u32;
+        for &index in ALL {
+            cluster.node(index).model_costs(move |effort| match effort {
+                Effort::Staging { weight, .. } => sweeping(weight),
+                Effort::Step { unstaged_weight } => sweeping(unstaged_weight + SMALL_STEP / 25),
+                _ => cost(effort, 1),
+            });
+        }
+        let (height, ceiling) = (cluster.held(0) + 9, Ceiling { steps: None, items: Some(items) });
+        let upgrade = Upgrade { ceiling, skip_trial: true, ..Upgrade::new(Hash::of(V4), height, 4) };
+        cluster.decide(Action::Upgrade(upgrade)).await;
+        cluster.node(0).govern(Message::Upload(V4.to_vec())).await.unwrap();
+        for parent in height..height + 300 {
+            cluster.reach(parent, &[0]).await;
+            let state = cluster.node(0).serving().unwrap();
+            assert_eq!(state.height(), parent);
+            let Some(migration) = state.system().open_migration() else { break };
+            if migration.is_filing()
+                && migration.filing.as_ref().is_some_and(|it| it.waiting > 0 || it.whole.is_some())
+            {
+                cluster.until("timed", || cluster.node(0).work(parent + 1).is_some()).await;
+                let work = cluster.node(0).work(parent + 1).unwrap();
+                longest = Some(work.total() + work.recovery).max(longest);
             }
-            let (height, ceiling) = (cluster.held(0) + 9, Ceiling { steps: None, items: Some(items) });
-            let upgrade = Upgrade { ceiling, skip_trial: true, ..Upgrade::new(Hash::of(V4), height, 4) };
-            cluster.decide(Action::Upgrade(upgrade)).await;
-            cluster.node(0).govern(Message::Upload(V4.to_vec())).await.unwrap();
-            for parent in height..height + 300 {
-                cluster.reach(parent, &[0]).await;
-                let state = cluster.node(0).serving().unwrap();
-                assert_eq!(state.height(), parent);
-                let Some(migration) = state.system().open_migration() else { break };
-                if migration.is_filing() && migration.filing.as_ref().is_some_and(|it| it.waiting > 0) {
-                    cluster.until("timed", || cluster.node(0).work(parent + 1).is_some()).await;
-                    let work = cluster.node(0).work(parent + 1).unwrap();
-                    longest = Some(work.total() + work.recovery).max(longest);
-                }
-            }
-            assert_eq!(cluster.phase(0), Some(Phase::Finished));
-        },
-    );
+        }
+        assert_eq!(cluster.phase(0), Some(Phase::Finished));
+    });
     longest.unwrap()
 }
 
 #[test]
 fn a_very_expensive_merge_under_a_low_ceiling_fits_the_budget() {
-    for items in [2, 5] {
-        let longest = longest_merge(items);
+    // Protocol 5 merges runs, and the newest stores the index whole.
+    for (protocol, items) in [5, Protocol::newest().version].into_iter().flat_map(|it| [(it, 2), (it, 5)]) {
+        let longest = longest_merge(Protocol::numbered(protocol).unwrap(), items);
         assert!(longest <= BUDGET, "{longest:?}");
     }
 }
