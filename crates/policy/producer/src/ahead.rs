@@ -111,7 +111,7 @@ impl Ahead {
         let staged = self.stager.staged(parent).steps;
         let is_over = self.moves.len() > 1 && time(&self.moves) > sweep_fuse(parent.params());
         let ready = if splices { staged } else { self.draft.steps().saturating_sub(is_over.into()) };
-        let reach = if splices { self.stager.saved_reach(parent) } else { self.draft.position_after(ready) };
+        let reach = if splices { self.stager.level_reach(parent) } else { self.draft.position_after(ready) };
         Ok(Outcome::Prepared(self, Prepared { ready, staged, reach, splices }))
     }
 

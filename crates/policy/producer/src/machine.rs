@@ -13,8 +13,8 @@ pub trait Machine: Sync {
     fn charge(&self, _effort: Effort) {}
 
     /// Runs staging at a low priority, and gives the processor time that it took. The work often calls a
-    /// function in which it may be kept waiting while a block runs.
-    fn in_background(&self, work: &mut (dyn FnMut(GiveWay<'_>) + Send)) -> Duration {
+    /// function in which it may be kept waiting while a block runs, and unless it `is_levelling`, while payments read the disk.
+    fn in_background(&self, _is_levelling: bool, work: &mut (dyn FnMut(GiveWay<'_>) + Send)) -> Duration {
         let start = self.now();
         work(&|| ());
         self.now().saturating_sub(start)

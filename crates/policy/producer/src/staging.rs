@@ -167,7 +167,7 @@ pub(crate) fn stage(state: &State, stager: &Stager, aim: Aim, machine: &dyn Mach
     stager.set_piece_steps(aim.rate / LEAST_PIECES);
     let (mut worked, mut steps) = (Err(Fault::Inconsistent("staging met a bug".to_owned())), 0);
     let (processor, wall) = timed(machine, || {
-        machine.in_background(&mut |give_way| {
+        machine.in_background(stager.must_level(state), &mut |give_way| {
             worked = stager.work(state, give_way);
             if let Ok(Worked::Piece { weight, bytes }) = worked {
                 machine.charge(Effort::Staging { weight, bytes });

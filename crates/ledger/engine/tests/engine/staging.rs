@@ -324,6 +324,34 @@ fn a_chunk_that_keeps_to_the_reach_converts_nothing_in_a_return_or_under_a_ceili
     }
 }
 
+/// Payments have changed accounts all over what is staged. A block that brought it all level would read a page for each.
+#[test]
+fn a_chunk_that_keeps_to_the_report_leaves_levelling_to_the_time_between_blocks() {
+    for runtime in ["marrow-v2", "marrow-v3"] {
+        let mut follower = Follower::before(runtime, &accounts(12_000, 100), 8, Protocol::newest());
+        follower.block(0, &[], |_| ());
+        follower.stage_all();
+        for payers in Vec::from_iter(0..1500).chunks(500) {
+            let pay = |it| transfer(&format!("a{}", 2 * it + 1), &format!("a{}", 2 * it + 2), 1);
+            follower.block(0, &Vec::from_iter(payers.iter().map(pay)), |_| ());
+        }
+        let Follower { chain, stager, .. } = &follower;
+        let read_to = |end: &Position| {
+            let (mut draft, before) =
+                (chain.state.draft().unwrap().adopting(stager), chain.disk.read_bytes());
+            draft.adopt_to(end, u32::MAX).unwrap();
+            assert!(draft.steps() > 0);
+            chain.disk.read_bytes() - before
+        };
+        let (reach, stale) = (stager.reach(&chain.state).unwrap(), stager.level_reach(&chain.state).unwrap());
+        let (reported, all) = (read_to(&stale), read_to(&reach));
+        assert!(stager.must_level(&chain.state) && reported < all / 4, "{reported} bytes of {all}");
+        follower.stage_all();
+        assert_eq!(stager.level_reach(&chain.state).as_ref(), Some(&reach));
+        assert!(read_to(&reach) < all / 4, "{} bytes of {all}", read_to(&reach));
+    }
+}
+
 #[test]
 fn blocks_convert_almost_nothing_of_what_is_reported_as_staged() {
     for runtime in ["marrow-v2", "marrow-v3"] {

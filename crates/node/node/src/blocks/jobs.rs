@@ -72,7 +72,7 @@ pub struct Jobs {
     owned: Mutex<Owned>,
     /// A job on a block holds it for writing, and staging waits to read it.
     right_of_way: RwLock<()>,
-    /// The same for reads that waiting payments need.
+    /// The same for reads that waiting payments need. Levelling does not wait for those: the longer it did, the more it would read.
     right_to_disk: RwLock<()>,
     updates: broadcast::Sender<Update>,
     costs: Mutex<Option<Costs>>,
@@ -253,10 +253,11 @@ impl Machine for OnNode<'_> {
         }
     }
 
-    fn in_background(&self, work: &mut (dyn FnMut(GiveWay<'_>) + Send)) -> Duration {
+    fn in_background(&self, is_levelling: bool, work: &mut (dyn FnMut(GiveWay<'_>) + Send)) -> Duration {
         let Jobs { right_of_way, right_to_disk, .. } = self.jobs;
         let spent = on_staging_threads(|| {
-            work(&|| [right_to_disk, right_of_way].iter().for_each(|it| drop(it.read())))
+            let rights = &[right_to_disk, right_of_way][is_levelling.into()..];
+            work(&|| rights.iter().for_each(|it| drop(it.read())))
         });
         if self.jobs.costs.lock().is_some() { *self.modelled.lock() } else { spent }
     }

@@ -24,18 +24,17 @@ impl Reports {
         let mut updates = self.jobs.updates();
         loop {
             // Updates that were missed are out of date.
-            let (Ok(mut update), Some(committee)) = (updates.recv().await, self.voting.committee()) else {
-                continue;
-            };
+            let Ok(mut update) = updates.recv().await else { continue };
             if let Update::Report(report) = &mut update {
                 report.time_ms = self.clock.now_ms();
             }
             let (bytes, view) = (update.encode(), self.voting.view());
-            // A validator that is behind may not know who leads next.
-            if update == Update::Staged(Staged::BEHIND) {
-                link.broadcast(bytes.into());
-                continue;
+            let (committee, is_behind) = (self.voting.committee(), update == Update::Staged(Staged::BEHIND));
+            // A newcomer, and a validator that is behind, may not know who leads next.
+            if is_behind == committee.is_some() {
+                link.broadcast(bytes.clone().into());
             }
+            let Some(committee) = committee.filter(|_| !is_behind) else { continue };
             let leaders = (view..).take(committee.members().len()).map(|view| committee.leader(view));
             for leader in leaders.filter(|leader| link.is_connected(leader)).take(HEARERS) {
                 link.send(leader, bytes.clone().into());
@@ -46,14 +45,12 @@ impl Reports {
     pub async fn receive(&self, link: &Link) -> Infallible {
         loop {
             let (peer, bytes) = link.recv().await;
-            if self.voting.committee().is_some_and(|committee| !committee.has(&peer)) {
-                continue;
-            }
+            let has_seat = self.voting.committee().is_none_or(|committee| committee.has(&peer));
             let Some(update) = Update::decode(&bytes) else {
                 tracing::debug!(%peer, "dropped a malformed message");
                 continue;
             };
-            if let Update::Clock(time_ms) | Update::Guess(time_ms) = update {
+            if has_seat && let Update::Clock(time_ms) | Update::Guess(time_ms) = update {
                 self.clock.hear(peer, time_ms, matches!(update, Update::Clock(_)));
             }
             self.jobs.tell(Event::Heard(peer, update));

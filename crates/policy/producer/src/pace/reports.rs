@@ -75,6 +75,8 @@ pub struct Reports {
     own: Word,
     own_splice: u32,
     others: BTreeMap<PublicKey, Peer>,
+    /// Those that are to get a seat. Their reaches hold the cursor as a validator's do, but count towards no quorum.
+    newcomers: BTreeMap<PublicKey, Peer>,
     /// The steps of the last blocks.
     taken: BTreeMap<Height, u32>,
     /// The steps by which the cursor is behind the schedule. It is negative while the cursor is ahead.
@@ -119,6 +121,7 @@ impl Reports {
             own: Word { height: 0, ready: 0, staged: Staged::UNKNOWN, reach: None },
             own_splice: u32::MAX,
             others: BTreeMap::new(),
+            newcomers: BTreeMap::new(),
             taken: BTreeMap::new(),
             owed: 0,
             limiter: None,
@@ -131,6 +134,12 @@ impl Reports {
     pub fn set_validators(&mut self, validators: impl Iterator<Item = PublicKey>) {
         let others = validators.filter(|key| Some(*key) != self.identity);
         self.others = others.map(|key| (key, self.others.remove(&key).unwrap_or_default())).collect();
+    }
+
+    /// Follows a change of those that are to be validators. It may list the present ones too.
+    pub fn set_newcomers(&mut self, coming: impl Iterator<Item = PublicKey>) {
+        let new = coming.filter(|key| Some(*key) != self.identity && !self.others.contains_key(key));
+        self.newcomers = new.map(|key| (key, self.newcomers.remove(&key).unwrap_or_default())).collect();
     }
 
     /// Notes that this node has run `ready` steps for the `next` block, and says whether that is news.
@@ -152,7 +161,7 @@ impl Reports {
 
     /// Keeps another validator's report.
     pub fn hear(&mut self, from: PublicKey, report: &Report) {
-        if let Some(peer) = self.others.get_mut(&from) {
+        if let Some(peer) = self.others.get_mut(&from).or(self.newcomers.get_mut(&from)) {
             let staged = peer.staged.unwrap_or(Staged::UNKNOWN);
             peer.word = Some(Word {
                 height: report.height,
@@ -176,7 +185,9 @@ impl Reports {
 
     /// Keeps where another validator's staged work ends, and the most steps that it takes in one splice.
     pub fn hear_reach(&mut self, from: PublicKey, reach: Position, splice: u32) {
-        self.others.entry(from).and_modify(|peer| (peer.reach, peer.splice) = (Some(reach), Some(splice)));
+        if let Some(peer) = self.others.get_mut(&from).or(self.newcomers.get_mut(&from)) {
+            (peer.reach, peer.splice) = (Some(reach), Some(splice));
+        }
     }
 
     /// Notes the latter for this node.
@@ -218,6 +229,9 @@ impl Reports {
         };
         let reaches = self.words().map(|(_, it)| it.reach.clone().unwrap_or_default());
         let [lowest, of_quorum, own] = self.bounds(reaches.collect(), own.clone());
+        let coming =
+            self.newcomers.values().filter_map(|peer| peer.word.as_ref().filter(|it| self.stands(it)));
+        let lowest = coming.filter_map(|it| it.reach.clone()).fold(lowest, Position::min);
         let splices = standing.iter().filter_map(|it| self.others.get(&it.identity?)?.splice);
         let spliced = splices.fold(self.own_splice, u32::min);
         let halved =
@@ -269,18 +283,17 @@ impl Reports {
 
     /// The reports that stand. The first is this node's.
     fn words(&self) -> impl Iterator<Item = (Option<PublicKey>, &Word)> {
+        let others = self.others.iter().filter_map(|(key, peer)| Some((Some(*key), peer.word.as_ref()?)));
+        [(self.identity, &self.own)].into_iter().chain(others.filter(|(_, word)| self.stands(word)))
+    }
+
+    fn stands(&self, word: &Word) -> bool {
         let Next { height, enacted_at, is_awaited, can_be_staged } = self.next;
         let waits_for_absent = can_be_staged && !is_awaited;
-        let stands = move |it: &&Word| {
-            let is_of_migration = enacted_at.is_some_and(|at| it.height >= at);
-            let blocks = if is_of_migration && waits_for_absent { STANDING_BLOCKS } else { 1 };
-            (height.saturating_sub(blocks)..=height + 1).contains(&it.height)
-                && (waits_for_absent || it.staged != Staged::BEHIND)
-        };
-        let others = self.others.iter();
-        let others =
-            others.filter_map(move |(key, peer)| Some((Some(*key), peer.word.as_ref().filter(stands)?)));
-        [(self.identity, &self.own)].into_iter().chain(others)
+        let is_of_migration = enacted_at.is_some_and(|at| word.height >= at);
+        let blocks = if is_of_migration && waits_for_absent { STANDING_BLOCKS } else { 1 };
+        (height.saturating_sub(blocks)..=height + 1).contains(&word.height)
+            && (waits_for_absent || word.staged != Staged::BEHIND)
     }
 
     fn standing(&self) -> Vec<Claim> {

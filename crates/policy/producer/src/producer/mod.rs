@@ -263,10 +263,12 @@ impl Producer {
         before
     }
 
-    /// Hears the validators of the one after `state`.
+    /// Hears the validators of the block after `state`, and those that are to join them.
     fn follow_epoch(&mut self, state: &State) {
         self.reports
             .set_validators(state.epoch().validators.iter().filter(|_| !self.is_alone).map(|it| it.identity));
+        let coming = state.system().proposed_epoch().or(state.system().next_epoch.as_deref().cloned());
+        self.reports.set_newcomers(coming.iter().flat_map(|it| &it.validators).map(|it| it.identity));
     }
 
     /// Goes by the block time and the budget of the block after `state`.

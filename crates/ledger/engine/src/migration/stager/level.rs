@@ -5,7 +5,7 @@
 
 use super::{stretch::Stretch, table::Table};
 use crate::{
-    Fault, Unfolded,
+    Fault, Migration, Unfolded,
     migration::unit::{Left, Note, Sums, Unit, Units, Worker},
 };
 use bytes::Bytes;
@@ -16,6 +16,9 @@ use stepwise_types::{Hash, Height};
 /// A stretch is brought level once its lag is this part of the blocks that are left before H. An hour's notice then costs
 /// about four conversions, and no block more than the changes of one or two.
 const LAG_PART: u64 = 2;
+
+/// A block brings stretches level itself until it has corrected so many units. Each may cost it two reads of the disk.
+const LEVELLED_IN_BLOCK: usize = 256;
 
 /// How a tree differs from a stretch's base, among its keys.
 #[derive(Default)]
@@ -36,6 +39,28 @@ struct Visit {
 }
 
 impl Table {
+    /// The same without the stretches from which a block on `tree` would have too much to bring level.
+    pub(super) fn nearly_level(&self, unit: Unit, tree: &Tree, migration: &Migration) -> Self {
+        let (mut table, mut changed) = (self.clone(), 0);
+        let Some((range, key)) = migration.cursor.position() else { return table };
+        let ahead = self.stretches_from(range, key).iter().enumerate().map(|(index, stretch)| {
+            // What blocks have adopted differs too.
+            let rest = stretch.part(if index == 0 { stretch.group_of(key) } else { 0 }..stretch.groups.len());
+            let changes = rest.changes(unit, tree).map(|it| it.units);
+            changes.map_or(LEVELLED_IN_BLOCK, |units| {
+                units.iter().filter(|it| index > 0 || &it.key[..] >= key).count()
+            })
+        });
+        let mut ahead = ahead.map(|own| {
+            changed += own;
+            changed
+        });
+        if let Some(last) = ahead.position(|changed| changed >= LEVELLED_IN_BLOCK) {
+            table.stretches.truncate(self.passed(range, key) + last + 1);
+        }
+        table
+    }
+
     /// The stretches that should be brought level with the state at `height`, when so many blocks are `left` before H. Those
     /// that have waited longest come first, or else those that the next block needs.
     pub(super) fn due(&self, height: Height, left: u64) -> Vec<usize> {

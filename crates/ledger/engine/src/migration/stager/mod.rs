@@ -296,15 +296,28 @@ impl Stager {
     /// The position up to which it has done all that a stager can for the blocks after `state`, if the next one has a
     /// migration. [`crate::Draft::adopt_to`] stops before the rest.
     pub fn reach(&self, state: &State) -> Option<Position> {
-        self.reach_of(&self.0.shelf.published, state)
+        self.reach_of(&self.0.shelf.published, state, false)
     }
 
-    /// The same for the work that a restart would leave it. This is what a validator reports.
+    /// The same for the work that a restart would leave it.
     pub fn saved_reach(&self, state: &State) -> Option<Position> {
-        self.reach(state).min(self.reach_of(&self.0.shelf.saved, state))
+        self.reach(state).min(self.reach_of(&self.0.shelf.saved, state, false))
     }
 
-    fn reach_of(&self, table: &ArcSwap<Table>, state: &State) -> Option<Position> {
+    /// The same for the saved work that is so nearly level with `state` that the next block hardly reads to adopt it. This is
+    /// what a validator reports.
+    pub fn level_reach(&self, state: &State) -> Option<Position> {
+        let Shelf { published, saved, .. } = &self.0.shelf;
+        self.reach_of(published, state, true).min(self.reach_of(saved, state, false))
+    }
+
+    /// Whether its next piece brings work level that the block after `state` could adopt.
+    pub fn must_level(&self, state: &State) -> bool {
+        state.next_system().is_ok_and(|system| system.open_migration().is_some())
+            && !self.0.shelf.published.load().due(state.height(), 0).is_empty()
+    }
+
+    fn reach_of(&self, table: &ArcSwap<Table>, state: &State, is_level: bool) -> Option<Position> {
         let (system, step_weight) = (state.next_system().ok()?, state.params().step_weight);
         system.open_migration()?;
         let system = state.with_giants(system).ok()?;
@@ -316,6 +329,8 @@ impl Stager {
             Units { conversion: &state.conversion_of(migration).ok()?, step_weight, give_way: &|| () };
         let table = Some(table.load_full()).filter(|table| table.terms == Terms::of(&system, step_weight));
         let table = table.filter(|table| table.seal().check().is_ok());
+        let level = |table: Arc<Table>| table.nearly_level(units.unit(), state.tree(), migration).into();
+        let table = if is_level { table.map(level) } else { table };
         let frontier = Frontier::of(
             &table.unwrap_or_default(),
             state.tree(),
