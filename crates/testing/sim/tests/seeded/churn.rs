@@ -74,7 +74,7 @@ fn keeps_pace_and_margin(holds: u64, least_blocks: usize, parts: usize) {
 
 #[test]
 fn a_migration_keeps_its_pace_and_margin_with_a_restart_every_few_blocks() {
-    keeps_pace_and_margin(2000, 80, 2);
+    keeps_pace_and_margin(2400, 80, 2);
 }
 
 #[test]
