@@ -3,7 +3,7 @@
 use crate::{Effort, Machine, Output, machine::timed, pace::Rate};
 use std::{mem, time::Duration};
 use stepwise_engine::{Fault, Stager, State, Worked};
-use stepwise_types::Height;
+use stepwise_types::{Height, Position};
 
 /// After failing for so many block times, the stager leaves the work to the blocks, unless the disk is at fault.
 const FAILING_SLOTS: u32 = 2;
@@ -23,6 +23,8 @@ pub struct Staging {
     /// Whether its last piece failed.
     has_just_failed: bool,
     rate: Rate,
+    /// Where its saved work ended after the last piece, once one has run in a migration.
+    pub saved: Option<Position>,
     /// The processor time that it has taken since the last commit.
     spent: Duration,
 }
@@ -57,6 +59,7 @@ pub(crate) struct Piece {
     worked: Result<Worked, Fault>,
     /// The steps that are staged beyond that state's cursor now.
     steps: u32,
+    saved: Option<Position>,
     wall: Duration,
     processor: Duration,
 }
@@ -72,6 +75,7 @@ impl Staging {
             failed_at: None,
             has_just_failed: false,
             rate: Rate::default(),
+            saved: None,
             spent: Duration::ZERO,
         }
     }
@@ -107,9 +111,9 @@ impl Staging {
         committed: Height,
         (now, slot): (Duration, Duration),
     ) -> Option<Output> {
-        self.spent += piece.processor;
+        (self.spent, self.saved) = (self.spent + piece.processor, piece.saved);
         let had_failed = mem::replace(&mut self.has_just_failed, piece.worked.is_err());
-        let Ok(Worked::Piece { weight, .. }) = piece.worked else {
+        let Ok(Worked::Piece { weight, is_levelling, .. }) = piece.worked else {
             // The next block may be sized for the work that was lost, so it tries again at once.
             let is_first_failure = piece.worked.is_err() && self.failed_at.is_none();
             let retries =
@@ -131,7 +135,9 @@ impl Staging {
             });
         };
         self.activity = Activity::Working;
-        self.rate.observe(weight, piece.wall, slot);
+        if !is_levelling {
+            self.rate.observe(weight, piece.wall, slot);
+        }
         None
     }
 
@@ -165,17 +171,19 @@ pub(crate) fn stage(state: &State, stager: &Stager, aim: Aim, machine: &dyn Mach
     stager.set_awaited(aim.is_awaited);
     stager.set_owed(aim.owed);
     stager.set_piece_steps(aim.rate / LEAST_PIECES);
-    let (mut worked, mut steps) = (Err(Fault::Inconsistent("staging met a bug".to_owned())), 0);
+    let (mut worked, mut steps, mut saved) =
+        (Err(Fault::Inconsistent("staging met a bug".to_owned())), 0, None);
     let (processor, wall) = timed(machine, || {
         machine.in_background(stager.must_level(state), &mut |give_way| {
             worked = stager.work(state, give_way);
-            if let Ok(Worked::Piece { weight, bytes }) = worked {
+            if let Ok(Worked::Piece { weight, bytes, .. }) = worked {
                 machine.charge(Effort::Staging { weight, bytes });
             }
             steps = stager.staged(state).steps;
+            saved = state.rules().ends_chunks_at_keys.then(|| stager.saved_reach(state)).flatten();
         })
     });
-    Piece { height: state.height(), was_awaited: aim.is_awaited, worked, steps, wall, processor }
+    Piece { height: state.height(), was_awaited: aim.is_awaited, worked, steps, saved, wall, processor }
 }
 
 /// Whether the next block may sweep.

@@ -172,11 +172,13 @@ impl Reports {
         }
     }
 
-    /// Keeps how far another validator has staged. One that is behind has nothing for the next block.
+    /// Keeps how far another validator has staged. One that is behind has no steps for the next block, but keeps the reach
+    /// that it has saved.
     pub fn hear_staged(&mut self, from: PublicKey, staged: Staged) {
         match self.others.get_mut(&from) {
             Some(peer) if staged == Staged::BEHIND => {
-                peer.word = Some(Word { height: self.next.height, ready: 0, staged, reach: None });
+                peer.word =
+                    Some(Word { height: self.next.height, ready: 0, staged, reach: peer.reach.clone() });
             }
             Some(peer) => peer.staged = Some(staged),
             None => {}
@@ -232,7 +234,11 @@ impl Reports {
         let coming =
             self.newcomers.values().filter_map(|peer| peer.word.as_ref().filter(|it| self.stands(it)));
         let lowest = coming.filter_map(|it| it.reach.clone()).fold(lowest, Position::min);
-        let splices = standing.iter().filter_map(|it| self.others.get(&it.identity?)?.splice);
+        // One that is away has timed no splice since, and the block's weight still bounds what it replays.
+        let splices = standing
+            .iter()
+            .filter(|it| it.is_present)
+            .filter_map(|it| self.others.get(&it.identity?)?.splice);
         let spliced = splices.fold(self.own_splice, u32::min);
         let halved =
             |most: u32| if failed == 0 { most } else { most.min(self.own.ready).unbounded_shr(failed) };

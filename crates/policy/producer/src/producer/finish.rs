@@ -142,8 +142,12 @@ impl Producer {
         let is_live = is_paced && (0..2).any(|more| self.reports.ready_for(state.height() + more).is_some());
         (self.last_commit, self.last_run) = (Some(self.now), Some(self.now));
         self.last_calls = (transactions as u32, work.execution);
-        let splice = state.rules().ends_chunks_at_keys.then_some((state.header().sweep_steps, work.sweep));
-        self.last_splice = splice.unwrap_or_default();
+        let splice = (state.header().sweep_steps, work.sweep);
+        if !(state.rules().ends_chunks_at_keys && is_migrating(&state)) {
+            self.last_splice = Default::default();
+        } else if splice.0 >= self.last_splice.0 || splice.1 > self.last_splice.1 {
+            self.last_splice = splice;
+        }
         let staging = self.staging.as_mut().expect("a state is kept during its commit");
         work.staging = staging.committed(&state);
         self.standing.committed(state.height(), &work, is_live, &self.params);

@@ -52,7 +52,7 @@ pub struct Producer {
     now: Duration,
     /// When the last block was committed.
     last_commit: Option<Duration>,
-    /// Its transactions and how long they ran, and the same for the steps of its splice.
+    /// Its transactions and how long they ran, and the same for the steps of this migration's largest or longest splice.
     last_calls: (u32, Duration),
     last_splice: (u32, Duration),
     /// When a job on a block last started or ended, apart from preparing and building. A leader that was paused
@@ -243,7 +243,9 @@ impl Producer {
         let may_sweep = system.open_migration().is_some()
             || system.pending.as_ref().is_some_and(|it| it.upgrade.height <= tip);
         if may_sweep && self.standing.says_behind(state.height(), tip, self.now, &self.params) {
-            self.outputs.push(Output::Say(Update::Staged(Staged::BEHIND)));
+            let saved = self.staging.as_ref().and_then(|it| it.saved.clone());
+            let words = [saved.map(|it| Update::Reach(it, u32::MAX)), Some(Update::Staged(Staged::BEHIND))];
+            self.outputs.extend(words.into_iter().flatten().map(Output::Say));
         }
         if !self.is_staging && !self.waits.is_empty() {
             self.staging.iter_mut().for_each(Staging::retry);

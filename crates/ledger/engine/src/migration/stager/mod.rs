@@ -77,6 +77,8 @@ pub enum Worked {
         weight: u64,
         /// What it wrote.
         bytes: u64,
+        /// Whether it did only the latter, which shows nothing of how fast it converts.
+        is_levelling: bool,
     },
 }
 
@@ -245,7 +247,7 @@ impl Stager {
         Ok(census.further(state, give_way)?.map(|(census, bytes)| {
             self.0.census.store(Some(Arc::new(census)));
             self.0.has_just_counted.store(true, Relaxed);
-            Worked::Piece { weight: bytes, bytes: 0 }
+            Worked::Piece { weight: bytes, bytes: 0, is_levelling: false }
         }))
     }
 

@@ -158,9 +158,12 @@ impl Work {
         let base = held.tree().clone();
         let mut piece =
             Piece { work: self, units, height, held, base, shelf, group_weight, weight: 0, bytes: 0 };
+        let is_levelling = match due.is_empty() {
+            false => piece.level(state.tree(), &due, left).map(|()| true)?,
+            true => piece.level_count(migration, left)?,
+        };
         let is_idle = match room {
-            _ if !due.is_empty() => piece.level(state.tree(), &due, left).map(|()| false)?,
-            _ if piece.level_count(migration, left)? => false,
+            _ if is_levelling => false,
             Some(room) => piece.stage_early(migration, &room)?,
             None => piece.stage(state, migration)?,
         };
@@ -169,7 +172,11 @@ impl Work {
             // An earlier base would keep removed files on the disk for as long as the stager rests.
             piece.work.following.take_if(|it| it.base.0 < height);
         }
-        Ok(if is_idle { Worked::Idle } else { Worked::Piece { weight: piece.weight, bytes: piece.bytes } })
+        Ok(if is_idle {
+            Worked::Idle
+        } else {
+            Worked::Piece { weight: piece.weight, bytes: piece.bytes, is_levelling }
+        })
     }
 
     /// Drops what blocks have passed, and all stretches while the sweep stands still.
@@ -338,6 +345,10 @@ impl Piece<'_> {
         }
         if urgent.is_some() {
             self.flush()?;
+            // A report counts only what is saved.
+            if !self.work.block_waits {
+                self.save()?;
+            }
         }
         Ok(is_idle)
     }
