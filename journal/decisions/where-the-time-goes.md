@@ -59,3 +59,46 @@ The slowest 1% of payments took 7.4 s before H, 37.5 s in the migration and 88 s
 - **From H to F they wait:** 26% for the disk and 37% for the next slot, and they stage for 13%. Blocks adopted 4 to 8 steps while hundreds were staged. That is coordination, which one splice replaces.
 - **The disk is read because the node is too large.** It held 3.4 GiB at its start and 4.6 in the notice, where block threads began to read. On one node 2.4 of the state's 3.6 GB were cached. After F a call still took 85 µs, with the cores idle.
 - **A block runs on one core's worth.** It takes 534 ms, and its threads 0.5 core-s.
+
+## With a saved second tree and one splice
+
+The build was 7080abed with the first form of the splice, and without the new weights. Seeding took 51 to 127 s, with a median of 73, and node12, with 71 s, ran at half speed. Homes were on the machines' own disks.
+These hosts lost 8 to 10% of their time to others, and some lost half of it for minutes.
+
+**H to F took 72 s by `load`, which counts H's own slot, and 66 s between the two commits. From the upload it was 276 s.** That is 11 and 8 times the limits.
+
+| Phase | Machines | Half | 90% | Last | The last three |
+|---|---|---|---|---|---|
+| Upload to a full trial | 60 | 56.9 s | 103.2 s | Never | node12, node35, node30 |
+| Upload to H = 42 | 45 | 198.2 s | 198.3 s | 198.7 s | node47, node12, node35 |
+| H to F = 53 | 45 | 66.2 s | 66.3 s | 66.7 s | node47, node32, node12 |
+| Return to level | 15 | 48.4 s | 69.1 s | 141.5 s | node26, node30, node29 |
+
+| Up to the 90% | Whose | The node computes | Other work, such as sending | Waits for the disk | Stolen | Idle | MB/s read; written; sent | Core-s each |
+|---|---|---|---|---|---|---|---|---|
+| Upload to a full trial | All | 58%: trial 27%, staging 19%, tokio-rt-worker 5%, command 5% | 10% | 2% | 8% | 23% | 2.7; 33.4; 2.4 | 206 |
+| Upload to a full trial | node12 | 46%: staging 20%, trial 12%, tokio-rt-worker 7%, command 5% | 11% | 0% | 7% | 36% | 1.0; 33.4; 2.5 | 204 |
+| Upload to H = 42 | All | 44%: trial 19%, staging 13%, command 5%, tokio-rt-worker 5% | 9% | 2% | 9% | 36% | 3.1; 19.6; 2.4 | 398 |
+| Upload to H = 42 | node12 | 44%: trial 18%, staging 13%, tokio-rt-worker 6%, command 5% | 10% | 0% | 4% | 41% | 2.4; 19.8; 2.4 | 393 |
+| H to F = 53 | All | 15%: command 6%, tokio-rt-worker 5%, staging 2%, api 1% | 9% | 4% | 10% | 62% | 9.1; 4.4; 1.9 | 130 |
+| H to F = 53 | node12 | 14%: tokio-rt-worker 5%, command 5%, staging 2% | 8% | 4% | 0% | 73% | 10.1; 4.2; 1.8 | 132 |
+| Return to level | All | 35%: command 15%, tokio-rt-worker 13%, staging 3%, idle 2%, api 1% | 21% | 8% | 9% | 27% | 21.7; 9.4; 2.0 | 137 |
+
+| Blocks, in ms | Count | Median | p99 | Worst | Calls | Signatures | Execution | Sweep | Commit | Discarded |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Upload to H = 42 | 1488 | 679 | 1398 | 1621 | 20099 | 0 | 612 | 0 | 64 | 0 |
+| H to F = 53 | 540 | 700 | 1357 | 1691 | 19961 | 0 | 562 | 32 | 92 | 0 |
+| Return to level | 541 | 997 | 2383 | 4291 | 25578 | 0 | 734 | 0 | 102 | 0 |
+
+The largest node held 4.3 GiB, and the smallest page cache 2.6 GiB.
+
+The typical payment took 4.8 s. The slowest 1% took 7.8 s before H and 8.1 s in the migration, and no block up to F passed the budget.
+In the payday no payment expired, and the slowest took 12.9 s, but **the run had 22 block times over the budget,** nearly all in the payday. None of 2,505,740 calls and 751,797 reads was wrong. `verify` was not reached.
+
+**Why the last were last.** The trial shared the cores with the stager, so it took three times as long, and the slow host's never ended. One machine of the region took 142 s to return.
+
+**What this says.**
+
+- **From H to F the machines are idle.** Every validator had all 1,150 steps staged at H. A cap of 135 steps, which cost 31 to 67 ms, spread them over nine blocks. A validator that restarted with its tree then reported none, which held the sweep for three more.
+- **Blocks became dearer,** from 534 to 679 ms. Tiles give way to the second tree, and the heap no longer has huge pages. In a payday's profile the kernel was 31% of the block threads and 59% of the network's, most often for new pages.
+- **The fold that followed lapsed.** Five of 60 trials were complete after 180 s. On three nodes, the trial had 43 to 103 core-s and the stager 67 to 87. From 60 s on, two of them waited for the disk for up to 45% of the time. So `marrow-v4` was not reached.
