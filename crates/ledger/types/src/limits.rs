@@ -51,7 +51,7 @@ pub const MAX_ENVELOPE_CALLS: usize = 1024;
 /// The signed bytes of one envelope.
 pub const MAX_ENVELOPE_BYTES: usize = 256 << 10;
 
-/// The calls of envelopes in one block. Each takes far more memory than its few bytes there.
+/// The members' calls in one block. Only calls of envelopes take so few bytes that more could fit.
 pub const MAX_BLOCK_CALLS: usize = 1 << 20;
 
 /// The longest payment id, in bytes of UTF-8.

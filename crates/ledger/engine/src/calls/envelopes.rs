@@ -52,7 +52,6 @@ pub(crate) struct Opened {
     listings: Vec<bool>,
     /// For each family, the digest and the index of its latest call.
     families: Vec<Option<(u32, u16)>>,
-    pub calls: usize,
     /// What the envelopes and their calls take in the block.
     pub bytes: usize,
 }
@@ -164,6 +163,5 @@ impl Opened {
         self.listings.resize(self.listings.len().max(listing + 1), false);
         self.families.resize(self.families.len().max(family + 1), None);
         (self.listings[listing], self.families[family]) = (true, Some((call.digest, call.index)));
-        self.calls += 1;
     }
 }

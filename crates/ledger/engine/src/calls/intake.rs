@@ -37,7 +37,7 @@ pub(crate) enum LeftOut {
     Repeated,
     #[error("the block has it already, or a later call of its envelope, or other calls under its payment id")]
     Overtaken,
-    #[error("the block's transactions would pass its limit of bytes")]
+    #[error("the block's transactions would pass its limit of bytes or of calls")]
     NoRoom,
     #[error(transparent)]
     Deferred(Deferred),
@@ -284,8 +284,9 @@ impl Gate for Offer<'_, '_> {
     fn admits(&self, tally: &Tally) -> bool {
         let (candidate, intake) = (&self.candidates.as_slice()[0], &self.intake);
         candidate.fate.is_ok()
+            && intake.receipts.len() < MAX_BLOCK_CALLS
             && match &candidate.enclosed {
-                Some(enclosed) => tally.opened.may_take(enclosed) && tally.opened.calls < MAX_BLOCK_CALLS,
+                Some(enclosed) => tally.opened.may_take(enclosed),
                 None => !intake.has_run(candidate.payment),
             }
             && intake.transaction_bytes + tally.opened.bytes + candidate.bytes(tally)

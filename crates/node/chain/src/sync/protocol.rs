@@ -6,7 +6,7 @@ use stepwise_state::{Chunk, ChunkId, DiskFile, Marks, Roots, empty_root};
 use stepwise_trust::{Attestation, Challenge, Relation, Sealed};
 use stepwise_types::{
     Genesis, Hash, Header, Height, PublicKey, Seal, encoded_body_hash, encoded_receipts_hash,
-    limits::{MAX_BLOCK_BYTES, MAX_ERROR_BYTES, MAX_POSTINGS_BYTES, MAX_TRANSACTIONS_BYTES},
+    limits::{MAX_BLOCK_BYTES, MAX_BLOCK_CALLS, MAX_ERROR_BYTES, MAX_POSTINGS_BYTES},
 };
 
 /// The largest encoded [`Request`].
@@ -35,12 +35,11 @@ pub enum Part {
 
 impl Part {
     pub(crate) fn max_bytes(self) -> usize {
-        // The least size of a transaction, and the most of a receipt.
-        const TRANSACTION: usize = 124;
+        // The most that a receipt takes.
         const RECEIPT: usize = 45 + MAX_ERROR_BYTES;
         match self {
             Self::Body => MAX_BLOCK_BYTES,
-            Self::Receipts => (MAX_TRANSACTIONS_BYTES / TRANSACTION + 1) * RECEIPT + MAX_POSTINGS_BYTES,
+            Self::Receipts => (MAX_BLOCK_CALLS + 1) * RECEIPT + MAX_POSTINGS_BYTES,
         }
     }
 

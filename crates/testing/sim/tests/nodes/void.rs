@@ -7,7 +7,7 @@ use stepwise_consensus::{Ancestors, App};
 use stepwise_node::{Node, Refused, TransactionStatus};
 use stepwise_sim::cluster::{BALANCE, BLOCK_TIME, Cluster, member, operators, simulate_on, transfer};
 use stepwise_types::{
-    Block, Hash, Height, Nonce, Protocol, Seal, Transaction,
+    Block, Envelope, Hash, Height, Nonce, Protocol, Seal, Transaction,
     governance::{Action, Approval, Message, Motion},
     limits::EXPIRY_WINDOW,
 };
@@ -130,6 +130,39 @@ fn nothing_that_was_signed_for_the_lost_blocks_runs_and_new_payments_do() {
             assert!(matches!(verdict[..], [Err(Refused::Void(_))]), "{verdict:?}");
         });
     }
+}
+
+#[test]
+fn of_two_files_that_are_sent_again_after_a_loss_only_the_lost_one_pays() {
+    /// Pays 3 cents into the account of that name, under that id.
+    async fn send(cluster: &mut Cluster, name: &str) -> Vec<Transaction> {
+        let Transaction { signer, expires, nonce, .. } = cluster.sign(cluster.held(0) + 90, "");
+        let calls = [1, 2].map(|cents| transfer("a2", name, cents).to_string());
+        let envelope = Envelope::new(signer, None, expires, nonce, Some(name.into()), calls).unwrap();
+        let sent = envelope.sign(&cluster.genesis.chain_id(), &member());
+        assert!(cluster.node(0).submit(sent.clone()).await.iter().all(Result::is_ok));
+        cluster.reach(cluster.held(0) + 4, ALL).await;
+        assert_eq!(cluster.balance(0, name).await, Some(BALANCE + 3));
+        sent
+    }
+    simulate_on(Protocol::newest(), 4, 1, async |cluster| {
+        cluster.reach(1, ALL).await;
+        send(cluster, "a3").await;
+        cluster.crash_all(ALL).await;
+        let backups = Vec::from_iter(ALL.iter().map(|&index| cluster.back_up(index)));
+        cluster.start_all(ALL).await;
+        cluster.reach(cluster.held(0) + 2, ALL).await;
+        let lost = send(cluster, "a4").await;
+        cluster.crash_all(ALL).await;
+        ALL.iter().for_each(|&index| cluster.put_back(index, &backups[index]));
+        accept_the_loss(cluster).await;
+
+        assert_eq!(cluster.balance(0, "a4").await, Some(BALANCE));
+        assert!(cluster.node(0).submit(lost).await.iter().all(|it| matches!(it, Err(Refused::Void(_)))));
+        for name in ["a3", "a4", "a4"] {
+            send(cluster, name).await;
+        }
+    });
 }
 
 #[test]
