@@ -1,4 +1,4 @@
-//! Times a follower's whole work on blocks of calls: signatures, calls, roots and a synced commit.
+//! Times a follower's whole work on blocks of calls: reading, signatures, calls, roots and a synced commit.
 //!
 //! Both commands work on a copy of the state beside FILE. A file that one build has made can be run by another, which
 //! must then reach the same roots, receipts and postings.
@@ -23,14 +23,14 @@ use stepwise_engine::{Runtimes, State, all_signed};
 use stepwise_offline::traffic::{Account, Call, SAMPLE_ACCOUNTS, Traffic};
 use stepwise_state::{OsDisk, Store};
 use stepwise_types::{
-    Block, Genesis, Nonce, Outcome, Params, Protocol, PublicKey, Transaction, encode,
+    Block, Envelope, Genesis, Nonce, Outcome, Params, Protocol, PublicKey, SecretKey, Transaction, encode,
     governance::{Ceiling, Mode},
 };
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const STAGES: [&str; 5] = ["cleaner", "signatures", "calls", "roots", "commit"];
+const STAGES: [&str; 6] = ["reading", "cleaner", "signatures", "calls", "roots", "commit"];
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
@@ -58,6 +58,12 @@ struct Make {
     provisional: bool,
     #[arg(long, value_enum, default_value = "standard")]
     shape: Shape,
+    /// Puts each member's calls in envelopes of up to so many. They keep their places in the block.
+    #[arg(long)]
+    envelopes: Option<usize>,
+    /// Gives each envelope a payment id.
+    #[arg(long, requires = "envelopes")]
+    payment_ids: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -150,7 +156,10 @@ impl Make {
                 let nonce = Nonce((index as u128).to_be_bytes());
                 Transaction::sign(state.chain_id(), keys[&owner], state.height() + 50, nonce, call)
             };
-            let transactions = texts.into_par_iter().enumerate().map(sign).collect();
+            let transactions = match self.envelopes {
+                Some(most) => self.enclose(&texts, most, &state, &keys)?,
+                None => texts.into_par_iter().enumerate().map(sign).collect(),
+            };
             let proposal = state.draft()?.propose(0, 0, Vec::new(), transactions, &|| true)?;
             store.commit(proposal.applied.state.tree(), &[])?;
             let receipts = &proposal.applied.receipts;
@@ -160,6 +169,33 @@ impl Make {
             blocks.push(proposal.block);
         }
         Ok(blocks)
+    }
+
+    fn enclose(
+        &self,
+        texts: &[(PublicKey, String)],
+        most: usize,
+        state: &State,
+        keys: &HashMap<PublicKey, &SecretKey>,
+    ) -> Result<Vec<Transaction>> {
+        let (mut places, mut calls) = (Vec::from_iter(0..texts.len()), Vec::new());
+        places.sort_by_key(|place| texts[*place].0);
+        for own in places.chunk_by(|a, b| texts[*a].0 == texts[*b].0).flat_map(|own| own.chunks(most)) {
+            let (owner, height, nonce) =
+                (texts[own[0]].0, state.height(), Nonce((own[0] as u128).to_be_bytes()));
+            let payment_id = self.payment_ids.then(|| format!("{height}/{}", own[0]));
+            let envelope = Envelope::new(
+                owner,
+                None,
+                height + 50,
+                nonce,
+                payment_id,
+                own.iter().map(|it| &texts[*it].1),
+            )?;
+            calls.extend(own.iter().zip(envelope.sign(state.chain_id(), keys[&owner])));
+        }
+        calls.sort_by_key(|(place, _)| *place);
+        Ok(calls.into_iter().map(|(_, call)| call).collect())
     }
 }
 
@@ -218,7 +254,9 @@ fn run(store: &Store, mut state: State, blocks: &[Block]) -> Result<()> {
     }
     let (mut sums, mut calls) = ([[Duration::ZERO; 2]; STAGES.len()], 0);
     for (index, block) in blocks.iter().enumerate() {
-        let mut marks = vec![now()];
+        let (bytes, mut marks) = (encode(block), vec![now()]);
+        let block = &borsh::from_slice::<Block>(&bytes)?;
+        marks.push(now());
         let mut draft = state.draft()?;
         marks.push(now());
         if !all_signed(state.chain_id(), &block.body.transactions) {
