@@ -11,6 +11,7 @@ mod edit;
 mod outline;
 mod read;
 pub mod resident;
+mod spare;
 
 use stepwise_types::Hash;
 
