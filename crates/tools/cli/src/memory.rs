@@ -27,10 +27,9 @@ pub fn keep_freed_memory() {
 }
 
 /// From now on, returns what is freed while memory is short. Otherwise the peaks of the pool, the blocks and the
-/// connections would add up. The node also has it returned now and then while its files need the room.
+/// connections would add up. The node also has it returned once its headers have given way to its files.
 pub fn return_when_short() -> io::Result<()> {
     return_freed_memory_by(return_freed);
-    forgo_huge_pages();
     let watch = || {
         loop {
             let room = available_memory_bytes();
@@ -39,17 +38,6 @@ pub fn return_when_short() -> io::Result<()> {
         }
     };
     thread::Builder::new().name("memory".to_owned()).spawn(watch).map(drop)
-}
-
-/// The kernel keeps all of a huge page of which a part is returned, and takes from the page cache instead. If this is refused,
-/// memory only comes back later. `journal/decisions/memory.md` has the figures.
-#[allow(unsafe_code)]
-fn forgo_huge_pages() {
-    #[cfg(target_os = "linux")]
-    // SAFETY: this option takes only numbers.
-    unsafe {
-        libc::prctl(libc::PR_SET_THP_DISABLE, 1_usize, 0_usize, 0_usize, 0_usize);
-    }
 }
 
 #[allow(unsafe_code)]

@@ -1,7 +1,9 @@
 //! Shares out a node's memory between the store's files and its tiles.
 //!
 //! The page cache holds the one copy that all readers can use: blocks, the stager, the trial and the cleaner. Tiles are a
-//! second copy of the headers, which only makes payments faster. So they get what the files leave over.
+//! second copy of the headers, which only makes payments faster. So they get what the files would leave over in an
+//! upgrade, when the ledger is there twice. The heap then need not shrink for one: memory that goes back to the system costs a
+//! block dearly when it is touched again. `journal/decisions/memory.md` has the figures.
 
 use stepwise_state::Need;
 
@@ -12,7 +14,7 @@ const MOST_ENTRY_BYTES: u64 = 6 << 30;
 pub const SPARE_BYTES: u64 = 512 << 20;
 
 /// A block's tiles must stay from its reads to its edits. That takes this much, or a part of a small machine's memory.
-const LEAST_TILE_BYTES: u64 = 192 << 20;
+const LEAST_TILE_BYTES: u64 = 256 << 20;
 const LEAST_TILE_PART: u64 = 8;
 
 /// A share may be exceeded by this much, so that the heap's ups and downs move nothing in and out.
@@ -29,15 +31,14 @@ pub struct Shares {
     pub tile_bytes: u64,
     /// Whether all tiles must go first. Dropping only some would free hardly a page of the allocator's.
     pub drops_tiles: bool,
-    /// Whether the files need all that the heap can spare.
-    pub is_short: bool,
     /// Whether any file is staged.
     pub has_staged: bool,
 }
 
 impl Shares {
-    /// `available_bytes` counts the page cache as free, but not the tiles that are `held`. The `files` are sorted by need.
-    pub fn of(available_bytes: u64, held_bytes: u64, files: &[(Need, u64)]) -> Self {
+    /// `available_bytes` counts the page cache as free, but not the tiles that are `held`. The `files` are sorted by need,
+    /// and the latest commit uses `live_bytes` of them.
+    pub fn of(available_bytes: u64, held_bytes: u64, files: &[(Need, u64)], live_bytes: u64) -> Self {
         let bytes_of = |need| files.iter().filter(|it| it.0 == need).map(|it| it.1).sum::<u64>();
         let room = (available_bytes + held_bytes).saturating_sub(SPARE_BYTES);
         let least = LEAST_TILE_BYTES.min((available_bytes + held_bytes) / LEAST_TILE_PART);
@@ -46,10 +47,11 @@ impl Shares {
         let entry_bytes = bytes_of(Need::Entries);
         // Entries that cannot all be cached are left to the kernel, which knows the busy ones.
         let has_entries = entry_bytes <= MOST_ENTRY_BYTES && first_bytes + entry_bytes + least <= room;
-        let left = room.saturating_sub(first_bytes);
+        // Both ledgers have some dead bytes.
+        let upgrade_bytes = files.iter().map(|it| it.1).sum::<u64>().max(live_bytes / 4 * 9);
         let spare = match has_entries {
-            true => left.saturating_sub(entry_bytes + bytes_of(Need::StagedEntries)),
-            false if entry_bytes > MOST_ENTRY_BYTES => left / 2,
+            true => room.saturating_sub(upgrade_bytes),
+            false if entry_bytes > MOST_ENTRY_BYTES => room.saturating_sub(first_bytes) / 2,
             false => 0,
         };
         let share = spare.max(least);
@@ -64,7 +66,6 @@ impl Shares {
             fitting_files: within(file_room + TOLERATED_BYTES),
             tile_bytes: if drops_tiles { share } else { share.max(held_bytes) },
             drops_tiles,
-            is_short: spare < held_bytes + SPARE_BYTES,
             has_staged: bytes_of(Need::StagedHeaders) + bytes_of(Need::StagedEntries) > 0,
         }
     }
@@ -83,29 +84,36 @@ mod tests {
         needs.into_iter().zip(megabytes).flat_map(of).collect()
     }
 
-    #[test]
-    fn tiles_give_way_to_staged_files_and_staged_entries_to_all_others() {
-        let calm = Shares::of(4600 * MB, 2400 * MB, &files([200, 1900, 0, 1400, 0]));
-        assert!(calm.read_files == 35 && calm.tile_bytes > 2400 * MB && !calm.drops_tiles);
-        let staging = Shares::of(4600 * MB, 2400 * MB, &files([200, 1900, 1000, 1400, 0]));
-        assert!(staging.read_files == 45 && staging.tile_bytes < 2000 * MB && staging.drops_tiles);
-        let staged = Shares::of(6800 * MB, 200 * MB, &files([200, 1900, 2100, 1400, 1400]));
-        assert_eq!((staged.read_files, staged.fitting_files), (62, 65), "all but some staged entries");
-        assert!(staged.tile_bytes == LEAST_TILE_BYTES && staged.is_short && !staged.drops_tiles);
+    /// The shares beside a ledger of 3.2 GB.
+    fn shares(available_mb: u64, held_mb: u64, staged_mb: [u64; 2]) -> Shares {
+        let files = files([200, 1900, staged_mb[0], 1400, staged_mb[1]]);
+        Shares::of(available_mb * MB, held_mb * MB, &files, 3200 * MB)
     }
 
     #[test]
-    fn a_small_shortfall_evicts_no_tile() {
-        let shares = Shares::of(3900 * MB, 2400 * MB, &files([200, 1900, 0, 1400, 0]));
-        assert_eq!((shares.tile_bytes, shares.drops_tiles), (2400 * MB, false));
+    fn an_upgrade_takes_nothing_from_the_tiles_and_staged_entries_give_way_first() {
+        for available_mb in [6800, 9000, 14_000] {
+            let [calm, staged] = [[0, 0], [2100, 1400]].map(|staged| shares(available_mb, 200, staged));
+            assert!(calm.read_files == 35 && calm.tile_bytes == staged.tile_bytes && !staged.drops_tiles);
+            assert_eq!(calm.tile_bytes == LEAST_TILE_BYTES, available_mb == 6800);
+        }
+        let small = shares(6800, 200, [2100, 1400]);
+        assert_eq!((small.read_files, small.fitting_files), (61, 64), "all but some staged entries");
+    }
+
+    #[test]
+    fn a_small_shortfall_evicts_no_tile_and_a_large_one_all() {
+        let [small, large] = [7600, 7000].map(|available_mb| shares(available_mb, 2400, [0, 0]));
+        assert_eq!((small.tile_bytes, small.drops_tiles), (2400 * MB, false));
+        assert!(large.tile_bytes < 1700 * MB && large.drops_tiles);
     }
 
     #[test]
     fn of_a_state_beyond_memory_only_branches_and_headers_are_read() {
         let (large, vast) = (files([200, 1900, 0, 50_000, 0]), files([1000, 11_000, 0, 8000, 0]));
-        let shares = Shares::of(7000 * MB, 0, &large);
+        let shares = Shares::of(7000 * MB, 0, &large, 50_000 * MB);
         assert!(shares.read_files == 21 && (2000 * MB..2300 * MB).contains(&shares.tile_bytes));
-        let shares = Shares::of(7000 * MB, 0, &vast);
-        assert_eq!((shares.read_files, shares.tile_bytes), (62, LEAST_TILE_BYTES));
+        let shares = Shares::of(7000 * MB, 0, &vast, 19_000 * MB);
+        assert_eq!((shares.read_files, shares.tile_bytes), (61, LEAST_TILE_BYTES));
     }
 }

@@ -25,9 +25,6 @@ use stepwise_types::{Block, Layout};
 const ROUND_PIECES: usize = 32;
 const ROUND_PAUSE: Duration = Duration::from_secs(1);
 
-/// While memory is short, the allocator gives back what is freed with this pause.
-const RETURN_PAUSE: Duration = Duration::from_secs(30);
-
 /// The record cache and a block's buffers soon take this much of the heap, or a part of a small state's size.
 const HEAP_BYTES: u64 = 512 << 20;
 const STATE_PER_HEAP: u64 = 2;
@@ -67,7 +64,6 @@ struct Kept {
     /// The layout of the headers that are being loaded or have been, and the key to go on from.
     tiles: Option<(Layout, Option<Vec<u8>>)>,
     read_bytes: u64,
-    return_due: Duration,
 }
 
 impl Warmth {
@@ -144,32 +140,27 @@ impl Warmth {
         let Some(store) = self.store().filter(|store| store.disk_bytes() >= PIECE_BYTES) else {
             return false;
         };
+        let live_bytes = store.live_bytes();
         let look =
             move || Some((store.needed_files().ok()?, store.header_memory_bytes(), available_memory_bytes()));
         let Some((files, tile_bytes, available)) = self.in_a_pause(look).await else { return false };
         let sizes = Vec::from_iter(files.iter().map(|it| (it.need, it.bytes)));
-        let shares = Shares::of(available.unwrap_or(u64::MAX / 2), tile_bytes, &sizes);
+        let shares = Shares::of(available.unwrap_or(u64::MAX / 2), tile_bytes, &sizes, live_bytes);
         self.give_way(kept, &shares).await;
         self.cache_files(kept, &files, &shares).await || loads_tiles && self.load_tiles(kept, &shares).await
     }
 
     /// Takes from the heap what the files need.
-    async fn give_way(&self, kept: &mut Kept, &Shares { tile_bytes, drops_tiles, is_short, .. }: &Shares) {
+    async fn give_way(&self, kept: &mut Kept, &Shares { tile_bytes, drops_tiles, .. }: &Shares) {
         let Some(store) = self.store() else { return };
-        let returns = drops_tiles || is_short && self.env.host.elapsed() >= kept.return_due;
         let limit = move || {
-            drops_tiles.then(|| store.limit_header_memory(0));
+            drops_tiles.then(|| store.limit_header_memory(0)).inspect(|()| return_freed_memory());
             store.limit_header_memory(tile_bytes);
-            returns.then(return_freed_memory);
         };
         self.in_a_pause(limit).await;
         if drops_tiles {
             tracing::info!(left_bytes = tile_bytes, "the headers in memory gave way to the store's files");
             kept.tiles = None;
-        }
-        if returns {
-            kept.return_due = self.env.host.elapsed() + RETURN_PAUSE;
-            self.touch_heap(RESERVE_BYTES).await;
         }
     }
 
