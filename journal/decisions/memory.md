@@ -1,6 +1,6 @@
 # Who gets a node's memory
 
-**Decision.** The page cache holds the one copy of the ledger that every reader can use. A node reads its files into it by need, and tiles get only what is left. It uses no huge pages, and reads nothing ahead for a payment's page.
+**Decision.** The page cache holds the one copy of the ledger that every reader can use, and a node reads its files into it by need. Tiles get only what would be left in an upgrade, when the ledger is there twice, so the heap need not shrink for one. Nothing is read ahead for a payment's page.
 
 ## The problem
 
@@ -12,36 +12,44 @@ An allocator that sampled its callers found these parts of 4,264 MiB, in the not
 | Part | MiB | Why |
 |---|---|---|
 | Tiles | 2,363 | A second copy of the headers, which got two fifths of the memory whatever the files needed |
-| Branches | 548 | The ledger has about 200. The trial reads the state before the latest, and cached the branches that the latest commit had replaced. Nothing took them out |
+| Branches | 548 | The headers have 100. The trial reads the state before the latest, and cached the branches that the latest commit had replaced. Nothing took them out |
 | Entries' pages, blocks, the pool and the links | 224 | |
 | Kept by the allocator | 1,129 | The reserve of 256, freed memory, and partly used pages |
 
-A miss then cost far more than its page. The kernel takes a miss beside cached bytes for a scan, and reads up to 8 MB ahead, which pushes out more.
+A miss can then cost far more than its page. The kernel takes a miss beside cached bytes for a scan, and reads up to 8 MB ahead. Payments now read through a handle that forbids that. Its gain was not measured alone.
 
 ## Options
 
 | Option | Verdict |
 |---|---|
 | Tiles are the one copy, and the headers' files leave the page cache | Not built. By arithmetic it needs as much, since tiles are a third larger than their files. The stager, the trial and the cleaner would all have to read tiles, also of earlier versions |
-| A smaller fixed share for tiles | Not built. It is wrong for some size of ledger, and slows payments when there is room |
-| **Tiles get what the files leave over** | Chosen. In a migration on a small machine, payments read tiles from the page cache, as in 0.8.0 |
+| Tiles get what the files leave over now, and give way as files are staged | Built, and taken out. It ended the reads, but made blocks dearer |
+| **Tiles get what twice the ledger leaves over** | Chosen. On 8 GiB that is their least share, so payments read headers from the page cache, as in 0.8.0. From about 11 GiB on, all tiles fit |
+| Tiles in memory of their own, outside the allocator | Not built. It would let a small machine have all tiles between upgrades |
 
 Files are read twice, which makes the kernel prefer them to the history and to whatever else is only written. `sendfile` to `/dev/null` does that without a copy.
 
 ## Figures
 
-Each row is one run. Blocks are those from H to F.
+Each row is one run, and counts the blocks from H to F. In all but the last, nothing was staged before H.
 
 | Build | Peak, GiB | Heap in the migration, GiB | Read by blocks, MiB | By other threads |
 |---|---|---|---|---|
 | Before | 4.3 | 4.2 | 104 | 1,045 |
-| Tiles give way | 4.3 | 2.0 to 2.4 | 98 | 1,031 |
+| Tiles give way as files are staged | 4.3 | 2.0 to 2.4 | 98 | 1,031 |
 | And no huge pages | 4.1 | 1.9 to 2.2 | 0.5 | 3 |
+| And earlier commits fill no cache | 3.9 | 1.4 to 2.0 | 0.1 | 2 |
+
+The fourth shared its cores with builds, and had one block over the budget.
+
+**The price is the miss.** With 192 MiB of tiles, a block of 20,000 calls took 1.4 times as long as with all of them, which is about 0.8.0's time. It was measured twice, on files in memory.
+A miss reads, copies and hashes 3 KB to use 90 bytes. Of its cost the kernel has a third, hashing a seventh, and the allocator and eviction a quarter. So the buffers of evicted tiles are now reused.
 
 ## What failed, and wrong guesses
 
 - **Dropping the tiles gained nothing at first.** The process shrank by 2.3 GiB, but its group was still charged for all of it. Nearly every huge page had one survivor, and the kernel splits such a page only slowly, taking from the page cache meanwhile.
-  Without huge pages, a live block of 20,000 calls took 300 to 380 ms, against 260 to 540 with them.
-- Evicting only some tiles frees hardly a page of the allocator's, so they all go at once.
+- **So I turned huge pages off, and returned freed memory every 30 s. That was worse.** On this machine a block took as long as before. On 60 machines it took 550 to 1,100 ms against 530, and over a third of its threads' time was the kernel's, mostly for new pages.
+  With 650 MiB in use, the heap grew by 10 MB a second after each return, up to 2.9 GiB. I take it that the allocator goes on into the holes that the tiles had left.
+- Evicting only some tiles frees hardly a page of the allocator's. So if the ledger or another process takes their share, they all go at once.
 - With a delay of -1 the allocator does not note what is freed, so it cannot return that later. The delay is now very long instead.
-- I blamed the trial and the staged work for the heap. Both were under 50 MiB.
+- I blamed the trial's and the stager's own data for the heap. Neither was among its sixteen largest parts.
