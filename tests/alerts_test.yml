@@ -207,6 +207,24 @@ tests:
         exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwisePaymentsSlowed", alertstate="firing", instance="bad", severity="warning"}'}]
   - interval: 1m
     input_series:
+      - {series: 'stepwise_notice{instance="bad", kind="certificate-expiring"}', values: 1x30}
+      - {series: 'stepwise_notice{instance="good", kind="certificate-expiring"}', values: 0x29 1}
+      - {series: 'stepwise_notice{instance="good", kind="serving"}', values: 1x30}
+    promql_expr_test:
+      - expr: ALERTS{alertname="StepwiseCertificates", alertstate="firing"}
+        eval_time: 30m
+        exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseCertificates", alertstate="firing", instance="bad", severity="warning"}'}]
+  - interval: 1m
+    input_series:
+      - {series: 'stepwise_notice{instance="bad", kind="archive-failing"}', values: 1x30}
+      - {series: 'stepwise_notice{instance="good", kind="archive-failing"}', values: 0x29 1}
+      - {series: 'stepwise_notice{instance="good", kind="serving"}', values: 1x30}
+    promql_expr_test:
+      - expr: ALERTS{alertname="StepwiseArchiveFailing", alertstate="firing"}
+        eval_time: 30m
+        exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseArchiveFailing", alertstate="firing", instance="bad", severity="warning"}'}]
+  - interval: 1m
+    input_series:
       - {series: 'stepwise_notice{instance="bad", kind="calls-fail"}', values: 1x30}
       - {series: 'stepwise_notice{instance="good", kind="calls-fail"}', values: 0x29 1}
       - {series: 'stepwise_notice{instance="good", kind="serving"}', values: 1x30}

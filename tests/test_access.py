@@ -6,10 +6,14 @@ import json
 import os
 import ssl
 import subprocess
+from datetime import UTC, datetime, timedelta
 
 import pytest
 import urllib3
 from access import PrivateNet
+from cryptography import x509
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
 from harness import (
     HANG_SECONDS,
     PROGRAM,
@@ -350,6 +354,49 @@ def test_a_follower_takes_up_a_renewed_certificate_as_it_runs(net):
         eventually("a refusal", lambda: "needs another role" in (net.folder / "renewing.log").read_text())
         install("operator")
         eventually("the follower", lambda: fetch(f"http://{api}/readyz"))
+
+
+def test_a_withdrawn_file_bars_no_other_client_of_its_issuer(net, withdrawn):
+    issuer = (net.folder / "ca.crt").read_text()
+    own = net.folder / "bank.crt"
+    before = own.read_text()
+    own.write_text(before + issuer)
+    net._pools.clear()
+    try:
+        joined = (net.folder / "spare.crt").read_text().strip() + issuer.strip()
+        withdrawn.write_text(joined, encoding="utf-16")
+        eventually("the withdrawal", lambda: admitted(net) == ["bank"])
+    finally:
+        own.write_text(before)
+
+
+def test_an_expiry_and_an_unreadable_list_are_notices_and_fail_node_ready(net, withdrawn):
+    path = withdrawn.with_name("node.crt")
+    before = path.read_bytes()
+
+    def is_told(kind, *expected):
+        notices = json.loads(fetch(f"{net.apis[1]}/v1/node"))["notices"]
+        if kind not in [it["kind"] for it in notices]:
+            return False
+        ready = json.loads(attempt("node", "ready", "--json", "--home", net.homes[1]).stdout)
+        return [it["holds"] for it in ready["checks"] if it["name"] == "certificates"] == [*expected]
+
+    def expire_in(days):
+        old, now = x509.load_pem_x509_certificate(before), datetime.now(UTC)
+        term = now - timedelta(days=365), now + timedelta(days=days)
+        new = x509.CertificateBuilder(old.issuer, old.subject, old.public_key(), 7, *term, [*old.extensions])
+        key = load_pem_private_key((net.folder / "ca.key").read_bytes(), None)
+        path.write_bytes(new.sign(key, SHA256()).public_bytes(Encoding.PEM))
+
+    try:
+        expire_in(20)
+        eventually("the warning", lambda: is_told("certificate-expiring", True))
+        expire_in(-1)
+        eventually("the expiry", lambda: is_told("certificate-unusable", False))
+        withdrawn.write_text("-----BEGIN")
+        eventually("the list too", lambda: is_told("certificate-unusable", False, False))
+    finally:
+        path.write_bytes(before)
 
 
 def test_an_unreadable_list_sends_clients_to_another_node(net, withdrawn):

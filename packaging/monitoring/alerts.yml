@@ -149,6 +149,20 @@ groups:
         annotations:
           summary: Payments wait or are refused
           runbook: docs/operate/alerts.md#stepwisepaymentsslowed
+      - alert: StepwiseCertificates
+        expr: max without (kind) (stepwise_notice{kind=~"certificate-unusable|certificate-expiring"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A certificate has expired, soon will, or cannot be read
+          runbook: docs/operate/alerts.md#stepwisecertificates
+      - alert: StepwiseArchiveFailing
+        expr: max without (kind) (stepwise_notice{kind=~"archive-failing"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The archive takes no blocks, so none is pruned
+          runbook: docs/operate/alerts.md#stepwisearchivefailing
       - alert: StepwiseCallsFail
         expr: max without (kind) (stepwise_notice{kind=~"calls-fail"}) == 1
         for: 1m

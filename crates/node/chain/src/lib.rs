@@ -23,7 +23,7 @@ pub use data::{Data, Dispute, Options};
 pub use disks::{Disks, Storage, read_record, write_record};
 pub use error::{Error, Result};
 pub use history::{History, Retention};
-pub use history_archive::{CheckedArchive, HistoryArchive, Objects};
+pub use history_archive::{CheckedArchive, HistoryArchive, NAME_STARTS, Objects};
 pub use inherited::{inherited_height, note_inherited_height};
 pub use snapshot::{Archived, Snapshot, Writer};
 pub use stepwise_trust::{Epochs, Handover, Sealed, Tenure};

@@ -62,7 +62,7 @@ impl Card {
     ) -> Result<Self, CeremonyError> {
         let mut card = Self {
             format: CardFormat::V1,
-            name: name.to_owned(),
+            name: crate::names::plain_name(name),
             address: address.to_owned(),
             operator: operator.public(),
             validator: keys.validator(),

@@ -1,6 +1,6 @@
 //! The file that holds a validator's private keys.
 
-use crate::{Home, HomeError, at, check_unused, write};
+use crate::{Home, HomeError, at, check_unused, read, write};
 use std::{
     fs::{self, File, Permissions},
     os::unix::fs::PermissionsExt,
@@ -21,7 +21,7 @@ pub fn write_keys(dir: &Path, keys: &Keys) -> Result<(), HomeError> {
 /// Reads the keys in a folder.
 pub fn read_keys(dir: &Path) -> Result<Keys, HomeError> {
     let path = dir.join(KEYS);
-    fs::read_to_string(&path).map_err(at(&path))?.parse().map_err(at(&path))
+    read(&path)?.parse().map_err(at(&path))
 }
 
 impl Home {

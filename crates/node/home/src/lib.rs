@@ -21,7 +21,7 @@ use keys::KEYS;
 use std::{
     fmt::Display,
     fs::{self, File, OpenOptions},
-    io::{ErrorKind, Write},
+    io::Write,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -114,7 +114,6 @@ impl Home {
                 "this is not a node's home: `stepwise ceremony join`, `node init` or `node follow` makes one",
             ));
         }
-        let read = |path: &Path| fs::read_to_string(path).map_err(at(path));
         let home = Self {
             dir: dir.to_owned(),
             config: adjust(Config::parse(&read(&config)?).map_err(at(&config))?),
@@ -258,11 +257,18 @@ impl Home {
 }
 
 fn check_unused(dir: &Path) -> Result<(), HomeError> {
-    match fs::read_dir(dir).map(|mut entries| entries.next()) {
-        Ok(Some(_)) => Err(HomeError::new(dir, "the folder is not empty")),
-        Err(error) if error.kind() != ErrorKind::NotFound => Err(HomeError::new(dir, error)),
-        _ => Ok(()),
-    }
+    stepwise_files::require_empty(dir, &[]).map_err(at(dir))
+}
+
+/// The text of a file of a home, which somebody may have saved in an editor.
+fn read(path: &Path) -> Result<String, HomeError> {
+    let text = File::open(path).and_then(|file| stepwise_files::decode(file, stepwise_files::MAX_FILE_BYTES));
+    text.map_err(at(path))
+}
+
+/// The same, unless there is no such file.
+fn read_if_present(path: &Path) -> Result<Option<String>, HomeError> {
+    path.try_exists().map_err(at(path))?.then(|| read(path)).transpose()
 }
 
 fn write(path: &Path, mode: u32, text: &str) -> Result<(), HomeError> {

@@ -1,11 +1,7 @@
 //! The secrets that a node makes for itself, and where its certificates are.
 
-use crate::{Home, HomeError, at};
-use std::{
-    fs,
-    io::ErrorKind,
-    path::{Path, PathBuf},
-};
+use crate::{Home, HomeError, at, read_if_present};
+use std::path::{Path, PathBuf};
 use stepwise_state::{Disk, OsDisk};
 use stepwise_types::Hash;
 
@@ -26,10 +22,7 @@ fn store(dir: &Path, name: &str, secret: Hash) -> Result<(), HomeError> {
 
 fn stored(dir: &Path, name: &str) -> Result<Option<Hash>, HomeError> {
     let path = dir.join(name);
-    match fs::read_to_string(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        text => text.map_err(at(&path))?.trim().parse().map(Some).map_err(at(&path)),
-    }
+    read_if_present(&path)?.map(|text| text.trim().parse().map_err(at(&path))).transpose()
 }
 
 /// Makes a token in a folder of keys, for every home that is made from it.

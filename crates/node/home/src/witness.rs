@@ -1,6 +1,6 @@
 //! What a node needs on disk to be a witness: a key, and no mark.
 
-use crate::{CONFIG, Config, GENESIS, HomeError, KEYS, Lock, at, check_unused, secrets::secret, write};
+use crate::{CONFIG, Config, GENESIS, HomeError, KEYS, Lock, at, check_unused, read, secrets::secret, write};
 use std::{
     fs,
     net::SocketAddr,
@@ -40,7 +40,7 @@ impl WitnessHome {
             return Ok(None);
         }
         let path = dir.join(CONFIG);
-        let config = Config::parse(&fs::read_to_string(&path).map_err(at(&path))?).map_err(at(&path))?;
+        let config = Config::parse(&read(&path)?).map_err(at(&path))?;
         Ok(config.upstream.is_empty().then(|| Self { dir: dir.to_owned(), config }))
     }
 

@@ -107,6 +107,11 @@ impl Node {
         self.0.voting.abstention()
     }
 
+    /// Why its archive takes no blocks, if it does not.
+    pub fn archive_failure(&self) -> Option<String> {
+        self.0.chain.data()?.archive_failure()
+    }
+
     /// The node's condition.
     pub fn health(&self) -> Health {
         let Parts { env, chain, life, voting, laggards, pool, work, .. } = &*self.0;

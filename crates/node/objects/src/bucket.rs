@@ -1,19 +1,22 @@
 //! An archive in an S3-compatible bucket.
 
+use crate::credentials::CredentialsFile;
 use futures::{TryStreamExt, future::BoxFuture, stream::BoxStream};
 use object_store::{
-    GetOptions, ObjectStore, PutMode, RetryConfig,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    Certificate, ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig,
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum},
+    list::{PaginatedListOptions, PaginatedListStore},
     path::Path as Name,
-    prefix::PrefixStore,
 };
 use std::{
+    collections::BTreeMap,
     io,
     ops::Range,
     sync::{Arc, LazyLock, mpsc},
     time::Duration,
 };
-use stepwise_chain::Objects;
+use stepwise_chain::{NAME_STARTS, Objects};
+use stepwise_files::{MAX_FILE_BYTES, read_text};
 use tokio::runtime::{Builder, Runtime};
 
 /// Ends the location of a bucket whose credentials the cloud's metadata service may give.
@@ -29,7 +32,8 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 });
 
 struct Bucket {
-    store: Arc<dyn ObjectStore>,
+    store: AmazonS3,
+    prefix: Name,
     location: String,
 }
 
@@ -43,29 +47,53 @@ pub fn open(address: &str, environment: impl Iterator<Item = (String, String)>) 
     }
     // A caller that can wait tries again by itself, and a client should not be kept waiting.
     let retry = RetryConfig { max_retries: 3, retry_timeout: Duration::from_secs(10), ..Default::default() };
-    let mut builder = AmazonS3Builder::new().with_retry(retry).with_config("aws_timeout".parse()?, "10m");
-    for (name, value) in environment.filter(|(name, value)| name.starts_with("AWS_") && !value.is_empty()) {
+    let variables = BTreeMap::from_iter(
+        environment.filter(|(name, value)| name.starts_with("AWS_") && !value.is_empty()),
+    );
+    let mut options = ClientOptions::new().with_timeout(Duration::from_secs(600));
+    if let Some(path) = variables.get("AWS_CA_BUNDLE") {
+        let authorities = Certificate::from_pem_bundle(read_text(path.as_ref(), MAX_FILE_BYTES)?.as_bytes())?;
+        options = authorities.into_iter().fold(options, ClientOptions::with_root_certificate);
+    }
+    // A write-once bucket takes no upload without a checksum.
+    let mut builder = AmazonS3Builder::new()
+        .with_retry(retry)
+        .with_client_options(options)
+        .with_checksum_algorithm(Checksum::SHA256);
+    for (name, value) in &variables {
         if let Ok(key) = name.to_ascii_lowercase().parse() {
             builder = builder.with_config(key, value);
         }
     }
-    // Without keys the library would ask the metadata service.
     let keys = [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::SecretAccessKey];
-    if plain == address && keys.iter().any(|key| builder.get_config_value(key).is_none()) {
-        return Err(format!(
-            "it has no credentials. Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or end the location with \
-             {MACHINE_CREDENTIALS} to use this machine's cloud role"
-        )
-        .into());
+    match variables.get("AWS_SHARED_CREDENTIALS_FILE") {
+        _ if keys.iter().all(|key| builder.get_config_value(key).is_some()) => {}
+        // Only this lets the library ask the metadata service.
+        _ if plain != address => {}
+        Some(path) => {
+            let profile = variables.get("AWS_PROFILE").map_or("default", String::as_str).to_owned();
+            builder = builder.with_credentials(Arc::new(CredentialsFile { path: path.into(), profile }));
+        }
+        None => {
+            return Err(format!(
+                "it has no credentials. Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE, \
+                 or end the location with {MACHINE_CREDENTIALS} to use this machine's cloud role"
+            )
+            .into());
+        }
     }
-    let store = Arc::new(PrefixStore::new(builder.with_bucket_name(bucket).build()?, Name::parse(prefix)?));
-    Ok(Arc::new(Bucket { store, location: format!("s3://{address}") }))
+    let store = builder.with_bucket_name(bucket).build()?;
+    Ok(Arc::new(Bucket { store, prefix: Name::parse(prefix)?, location: format!("s3://{address}") }))
 }
 
 impl Bucket {
+    fn name(&self, name: &str) -> Name {
+        self.prefix.clone().join(name)
+    }
+
     fn run<T: Send + 'static>(
         &self,
-        request: impl FnOnce(Arc<dyn ObjectStore>) -> BoxFuture<'static, object_store::Result<T>>,
+        request: impl FnOnce(AmazonS3) -> BoxFuture<'static, object_store::Result<T>>,
     ) -> io::Result<T> {
         let (request, (sender, answer)) = (request(self.store.clone()), mpsc::channel());
         RUNTIME.spawn(async move { sender.send(request.await) });
@@ -97,16 +125,33 @@ async fn gather<T>(mut stream: BoxStream<'_, object_store::Result<T>>) -> object
 
 impl Objects for Bucket {
     fn list(&self, after: &str) -> io::Result<Vec<String>> {
-        self.run(|store| {
+        let mut names = Vec::new();
+        // The library fails a whole listing at one key that is no path, so it gets to see no other program's keys.
+        for start in NAME_STARTS.into_iter().filter(|start| after < *start || after.starts_with(start)) {
+            let prefix = String::from(self.name(start));
             // SeaweedFS lists nothing after a name that lies before the prefix.
-            let files =
-                if after.is_empty() { store.list(None) } else { store.list_with_offset(None, &after.into()) };
-            Box::pin(gather(Box::pin(files.map_ok(|file| String::from(file.location)))))
-        })
+            let offset = after.starts_with(start).then(|| self.name(after).into());
+            let mut options =
+                PaginatedListOptions { offset, delimiter: Some("/".into()), ..Default::default() };
+            loop {
+                let (prefix, asked) = (prefix.clone(), options.clone());
+                let page = self.run(|store| {
+                    Box::pin(async move { unless_silent(store.list_paginated(Some(&prefix), asked)).await? })
+                })?;
+                names.extend(
+                    page.result.objects.iter().filter_map(|it| it.location.filename().map(String::from)),
+                );
+                options.page_token = page.page_token;
+                if options.page_token.is_none() {
+                    break;
+                }
+            }
+        }
+        Ok(names)
     }
 
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<(Vec<u8>, u64)> {
-        let name = Name::from(name);
+        let name = self.name(name);
         self.run(|store| {
             Box::pin(async move {
                 let start = range.start;
@@ -128,7 +173,7 @@ impl Objects for Bucket {
     }
 
     fn create(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
-        let name = Name::from(name);
+        let name = self.name(name);
         self.run(|store| {
             Box::pin(
                 async move { store.put_opts(&name, bytes.into(), PutMode::Create.into()).await.map(drop) },

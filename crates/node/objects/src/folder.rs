@@ -1,10 +1,10 @@
 //! An archive in a folder. Each call follows the path anew, since a link or a mount on the way may have changed.
 
 use std::{
-    fs::{self, File, Permissions},
+    fs::{self, File, Metadata, Permissions},
     io::{self, Read, Seek, SeekFrom, Write},
     ops::Range,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::PathBuf,
     sync::Arc,
 };
@@ -21,6 +21,22 @@ pub fn open(path: PathBuf, location: &str) -> crate::Opened {
         return Err(format!("there is no folder {}", path.display()).into());
     }
     Ok(Arc::new(Folder { path, location: location.to_owned() }))
+}
+
+/// Lets those read a file who may write to its folder, since the archive's other writers must check it.
+fn share(file: &File, folder: &Metadata) -> io::Result<()> {
+    let readers = match folder.mode() & 0o022 {
+        0 => 0,
+        // A user who is not of the folder's group cannot share with it.
+        0o020 => fchown(file, None, Some(folder.gid())).map_or(0, |()| 0o040),
+        _ => 0o044,
+    };
+    let mode = file.metadata()?.mode();
+    if mode & readers == readers {
+        Ok(())
+    } else {
+        file.set_permissions(Permissions::from_mode(mode | readers))
+    }
 }
 
 impl Objects for Folder {
@@ -40,11 +56,18 @@ impl Objects for Folder {
 
     fn create(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
         // If the path changes meanwhile, the rename finds no file to move.
-        let mut file =
-            tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(&self.path)?;
+        let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
+        share(file.as_file(), &fs::metadata(&self.path)?)?;
         file.write_all(&bytes)?;
         file.as_file().sync_all()?;
-        file.persist_noclobber(self.path.join(name))?;
+        let path = self.path.join(name);
+        if let Err(refused) = file.persist_noclobber(&path) {
+            if path.try_exists()? {
+                return Err(io::ErrorKind::AlreadyExists.into());
+            }
+            // exFAT and many shares have no hard links. Two writers that meet here have the same sealed blocks.
+            refused.file.persist(&path)?;
+        }
         File::open(&self.path)?.sync_all()
     }
 

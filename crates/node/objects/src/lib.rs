@@ -1,6 +1,7 @@
 //! Folders and S3-compatible buckets that hold an archive of the history.
 
 mod bucket;
+mod credentials;
 mod folder;
 
 use std::{path::Path, sync::Arc};
@@ -80,6 +81,17 @@ mod tests {
         assert_eq!(objects.read("a", 0..9).unwrap_err().kind(), io::ErrorKind::NotFound);
         objects.create("b", b"new".to_vec()).unwrap();
         assert_eq!((objects.list("").unwrap(), old.join("b").exists()), (vec!["b".into()], false));
+    }
+
+    #[test]
+    fn those_who_may_write_to_a_folder_may_read_its_files() {
+        use std::os::unix::fs::PermissionsExt;
+        for (folder, file) in [(0o755, 0o600), (0o770, 0o640), (0o777, 0o644)] {
+            let dir = tempfile::tempdir().unwrap();
+            fs::set_permissions(&dir, fs::Permissions::from_mode(folder)).unwrap();
+            open_with(".", dir.path(), std::iter::empty()).unwrap().create("a", Vec::new()).unwrap();
+            assert_eq!(fs::metadata(dir.path().join("a")).unwrap().permissions().mode() & 0o777, file);
+        }
     }
 
     #[test]

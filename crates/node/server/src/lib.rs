@@ -74,6 +74,8 @@ pub struct Options {
     pub token: Option<String>,
     /// The TLS listener, and its certificates.
     pub tls: Option<(TcpListener, Arc<Tls>)>,
+    /// The files of the authority and the certificate with which the node asks others.
+    pub client_certificates: [Option<PathBuf>; 2],
     /// Where requests are recorded.
     pub access_log: Arc<AccessLog>,
     /// The requests of each kind that one address may make in a second.
@@ -98,6 +100,7 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
         listener,
         token,
         tls,
+        client_certificates,
         access_log,
         requests_per_second,
         hosts,
@@ -116,6 +119,7 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
         identity,
         desk,
         access_log: access_log.clone(),
+        certificates: Default::default(),
         sent: Sent::default(),
         recent: Recent::default(),
         earlier: Default::default(),
@@ -149,11 +153,12 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
     let router = routes::router(requests_per_second, &mut lanes);
     let site =
         |hosts| Site::new(gate::around(router.clone(), &app, &lanes, hosts), Some(app.node.chain_id()));
+    let certificates = app.certificates.follow(tls.as_ref().map(|(_, tls)| tls.clone()), client_certificates);
     let secure = async {
         let Some((listener, tls)) = tls else { return };
         // A client checks the name itself, by the node's certificate.
         let site = site(Hosts::Any);
-        tokio::join!(tls.clone().follow(), connections::accept(listener, Door::Tls(tls), site, limit));
+        connections::accept(listener, Door::Tls(tls), site, limit).await;
     };
     let door = token.map_or(Door::Open, |secret| Door::Token(Token::new(&secret)));
     let plain = connections::accept(listener, door, site(hosts), limit);
@@ -163,6 +168,7 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
         recent::follow(&app),
         payments::follow(&app),
         indexing::follow(&app, statements),
+        certificates,
         plain,
         secure
     );
@@ -175,6 +181,7 @@ struct App {
     names: Names,
     identity: Option<SecretKey>,
     access_log: Arc<AccessLog>,
+    certificates: access::Troubles,
     sent: Sent,
     desk: Desk,
     recent: Recent,

@@ -55,7 +55,7 @@ pub fn status(app: &App, state: &State) -> api::Status {
         void: app.node.void_after(header),
         node,
     };
-    status.node.notices = notices(&status.node, app.node.abstention(), Some((&status, &app.recent.blocks())));
+    status.node.notices = notices(&status.node, app, Some((&status, &app.recent.blocks())));
     status
 }
 
@@ -78,7 +78,7 @@ fn machines(app: &App, state: &State, node: &api::NodeStatus) -> Option<api::Mac
 /// The node alone, for when it does not serve.
 pub fn node(app: &App) -> api::NodeStatus {
     let (node, _) = without_notices(app, app.node.standing());
-    api::NodeStatus { notices: notices(&node, app.node.abstention(), None), ..node }
+    api::NodeStatus { notices: notices(&node, app, None), ..node }
 }
 
 /// The node alone, with the verdict on what its peers have just said.

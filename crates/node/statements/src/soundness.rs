@@ -2,6 +2,7 @@
 //!
 //! The store takes damage in a journal for its torn end, and drops the rest of that journal from each keyspace that was not
 //! flushed. So every write leaves a numbered *mark* in every keyspace, and only what came before the first lost mark is believed.
+//! Now and then all keyspaces are flushed. That is a *floor*, below which no journal matters and no mark is read.
 
 use crate::{
     Error, Index, Result,
@@ -17,6 +18,8 @@ use std::{
     io::{self, ErrorKind},
     iter::successors,
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 use stepwise_types::{Hash, Height, api::Cause, encode};
 
@@ -24,6 +27,22 @@ use stepwise_types::{Hash, Height, api::Cause, encode};
 const MARKS: [u8; 4] = [u8::MAX; 4];
 
 const RETIRED: &str = "retired";
+
+const FLOOR: &[u8] = b"floor";
+
+/// The marks from one floor to the next.
+const FLOOR_MARKS: u64 = 8192;
+
+/// How often, and how many times, a write looks whether the keyspaces are flushed. It does without a floor if they are not.
+const FLUSH_PAUSE: Duration = Duration::from_millis(10);
+const FLUSH_LOOKS: usize = 1000;
+
+/// What the index was when all its writes were in tables.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Floor {
+    next_mark: u64,
+    runs: Vec<Run>,
+}
 
 /// A write to a run.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -90,9 +109,34 @@ impl Index {
 
     /// Commits `batch` with the next mark.
     pub(crate) fn write(&self, mut batch: OwnedWriteBatch, mark: &Mark) -> Result<()> {
-        let key = mark_key(next_mark(&self.blocks)?);
+        let next_mark = next_mark(&self.blocks)?;
+        if next_mark % FLOOR_MARKS == FLOOR_MARKS - 1 && self.flush()? {
+            batch.insert(&self.blocks, FLOOR, encode(&Floor { next_mark, runs: self.runs()? }));
+        }
+        let key = mark_key(next_mark);
         self.keyspaces().into_iter().for_each(|keyspace| batch.insert(keyspace, &key[..], encode(mark)));
         Ok(batch.commit()?)
+    }
+
+    /// Says whether every write is now in a table. The store's own wait would never end on a full disk.
+    fn flush(&self) -> Result<bool> {
+        self.keyspaces().into_iter().try_for_each(|keyspace| keyspace.rotate_memtable().map(drop))?;
+        Ok((0..FLUSH_LOOKS).any(|_| {
+            thread::sleep(FLUSH_PAUSE);
+            self.keyspaces().iter().all(|keyspace| keyspace.sealed_memtable_count() == 0)
+        }))
+    }
+
+    /// The last floor, if every keyspace reaches it.
+    fn floor(&self) -> Result<Floor> {
+        let Some(stored) = self.blocks.get(FLOOR)? else { return Ok(Floor::default()) };
+        let floor: Floor = borsh::from_slice(&stored)?;
+        for keyspace in self.keyspaces() {
+            if !keyspace.contains_key(mark_key(floor.next_mark.saturating_sub(1)))? {
+                return Ok(Floor::default());
+            }
+        }
+        Ok(floor)
     }
 
     fn keyspaces(&self) -> [&Keyspace; 4] {
@@ -105,11 +149,13 @@ impl Index {
         for keyspace in self.keyspaces() {
             written = written.max(next_mark(keyspace)?);
         }
-        let (mut whole, mut begun, mut proven) = (written, 0, BTreeMap::new());
+        let floor = self.floor()?;
+        let flushed = BTreeMap::from_iter(floor.runs.iter().map(|run| (run.id.0, (run.base, run.last))));
+        let (mut whole, mut begun, mut proven) = (written, floor.runs.len() as u32, BTreeMap::new());
         for keyspace in self.keyspaces() {
-            let mut next = 0;
-            proven.clear();
-            for record in keyspace.prefix(MARKS) {
+            let mut next = floor.next_mark;
+            proven.clone_from(&flushed);
+            for record in keyspace.range(mark_key(next)..=mark_key(u64::MAX)) {
                 let (key, value) = record.into_inner()?;
                 let Mark { run, heights } = borsh::from_slice(&value)?;
                 begun = begun.max(run.0 + 1);
@@ -123,7 +169,7 @@ impl Index {
 
         let (claimed, mut runs) = (self.runs()?, Vec::new());
         for run in &claimed {
-            let run = run.within(self.stamped(run)?);
+            let run = run.within(self.stamped(run, flushed.get(&run.id.0).copied())?);
             runs.push(if whole < written { run.within(proven.get(&run.id.0).copied()) } else { run });
         }
         if whole == written && runs == claimed {
@@ -169,13 +215,20 @@ impl Index {
     }
 
     /// The heights around a run's seed that all have their stamps. Release 0.7.0 wrote no marks, so only this shows its losses.
-    fn stamped(&self, run: &Run) -> Result<Option<(Height, Height)>> {
+    /// The heights that were `flushed` are not read again.
+    fn stamped(&self, run: &Run, flushed: Option<(Height, Height)>) -> Result<Option<(Height, Height)>> {
+        let stamps = |from, until| {
+            let records = self.blocks.range(run.id.block(from)..run.id.block(until));
+            records.map(|record| ending_number(&record.key()?).map(|height| (height, height)))
+        };
+        let flushed = flushed.filter(|(base, last)| base <= last);
+        let (below, above) = flushed.map_or((0, 0), |(base, last)| (base, last + 1));
         let mut stretch = None;
-        for record in self.blocks.range(run.id.block(0)..=run.id.block(Height::MAX)) {
-            let height = ending_number(&record.key()?)?;
+        for piece in stamps(0, below).chain(flushed.map(Ok)).chain(stamps(above, Height::MAX)) {
+            let (from, to) = piece?;
             stretch = match stretch {
-                Some((first, last)) if last + 1 == height => Some((first, height)),
-                _ if height <= run.seed => Some((height, height)),
+                Some((first, last)) if last + 1 == from => Some((first, to)),
+                _ if from <= run.seed => Some((from, to)),
                 _ => break,
             };
         }
@@ -250,6 +303,32 @@ fn move_journals(folder: &Path, aside: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_start_reads_no_mark_below_the_floor_and_finds_a_loss_above_it() {
+        let (dir, id, last) = (tempfile::tempdir().unwrap(), RunId(0), FLOOR_MARKS + 9);
+        let open = || Index::open(dir.path(), &Hash::default()).unwrap();
+        let index = open();
+        for height in 0..=last {
+            let mut batch = index.database.batch();
+            batch.insert(&index.blocks, id.block(height), []);
+            batch.insert(
+                &index.blocks,
+                RUNS,
+                encode(&vec![Run { last: height, ..Run::seeded(id, 0, Vec::new()) }]),
+            );
+            index.write(batch, &Mark { run: id, heights: Some((0, height)) }).unwrap();
+        }
+        assert!(index.keyspaces().iter().all(|keyspace| keyspace.table_count() > 0));
+        index.names.insert(mark_key(7), "a start that read this would fail").unwrap();
+        drop(index);
+        let index = open();
+        assert_eq!(index.runs().unwrap()[0].last, last);
+        index.names.remove(mark_key(last - 3)).unwrap();
+        drop(index);
+        let run = open().runs().unwrap().remove(0);
+        assert_eq!((run.base, run.last, run.is_closed), (0, last - 4, true));
+    }
 
     #[test]
     fn a_mark_and_the_name_of_a_retired_index_are_pinned() {

@@ -11,6 +11,7 @@ use std::{
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
+use stepwise_client::files;
 use stepwise_home::{Config, Home};
 use stepwise_server::Tls;
 use stepwise_state::{Disk, OsDisk};
@@ -100,9 +101,7 @@ fn authority_terms() -> CertificateParams {
 }
 
 fn check_unused(folder: &Path) -> Result<()> {
-    let is_unused = fs::read_dir(folder).map_or(!folder.exists(), |mut files| files.next().is_none());
-    ensure!(is_unused, "{} is not empty, so nothing was written", folder.display());
-    Ok(())
+    files::require_empty(folder, &[]).with_context(|| format!("nothing was written to {}", folder.display()))
 }
 
 fn write_all<'a>(folder: &Path, files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Result<()> {

@@ -86,6 +86,7 @@ impl Expected {
             checks.extend(node.voting.then(|| power_cut(&node)));
             checks.extend(voting(&node, may_stop::ask(home, client, &node, true).await?));
         }
+        checks.extend(upkeep(&node));
         let sizes = Sizes::of(home).unwrap_or_default();
         checks.extend([disk(&node, sizes), memory(&node, sizes)?]);
         if node.condition == Condition::Serving {
@@ -143,6 +144,16 @@ async fn witness(home: &Home) -> anyhow::Result<Check> {
         None => format!("this machine's memory holds {held}"),
     };
     Ok(check("witness", true, detail))
+}
+
+/// The node's notices about its certificates and its archive. One that only warns of an expiry fails nothing.
+fn upkeep(node: &NodeStatus) -> impl Iterator<Item = Check> {
+    node.notices.iter().filter_map(|notice| match &*notice.kind {
+        "certificate-unusable" => Some(check("certificates", false, &notice.detail)),
+        "certificate-expiring" => Some(check("certificates", true, &notice.detail)),
+        "archive-failing" => Some(check("archive", false, &notice.detail)),
+        _ => None,
+    })
 }
 
 fn witness_time(home: &Home, node: &NodeStatus) -> Option<Check> {

@@ -88,9 +88,7 @@ impl Project {
         );
         let failed = || format!("cannot write to {}", self.dir.display());
         fs::create_dir_all(&self.dir).with_context(failed)?;
-        let mut present = fs::read_dir(&self.dir).with_context(failed)?;
-        let is_empty = present.all(|entry| entry.is_ok_and(|entry| entry.file_name() == ".git"));
-        ensure!(is_empty, "{} is not empty; name a new or empty folder", self.dir.display());
+        stepwise_files::require_empty(&self.dir, &[".git"]).with_context(failed)?;
         write_files(&self.dir, self.files(&name))?;
         Ok(name)
     }

@@ -1,9 +1,14 @@
 //! One attempt at one node.
 
-use crate::{Certificates, Error, Seen, Verifier, credentials::local_token};
+use crate::{
+    Certificates, Error, Seen, Verifier,
+    connections::Connections,
+    credentials::local_token,
+    flow::{Allowance, Flow},
+};
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use reqwest::{RequestBuilder, Response, Url, header, redirect};
+use reqwest::{RequestBuilder, Response, Url, header};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{borrow::Borrow, iter::repeat, net::IpAddr, str::FromStr, sync::Arc, time::Duration};
 use stepwise_trust::{RecoveryFile, Testimony};
@@ -18,11 +23,8 @@ use stepwise_types::{
     governance::{Decision, Message},
 };
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// For how long a node may be silent.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Shorter than the server's patience, so that a request never races the closing of its connection.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The largest answer, apart from a testimony. A full block's results come nearest.
 const MAX_ANSWER_BYTES: usize = 64 << 20;
@@ -33,13 +35,14 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 /// Asks one node, once per call. Clones share their connections.
 #[derive(Clone, Debug)]
 pub struct Client {
-    http: reqwest::Client,
+    connections: Connections,
+    pub(crate) flow: Flow,
     secret_url: Arc<str>,
     /// The same with the token that the environment names, if that applies.
     url_with_token: Arc<str>,
     /// The same without a password.
     url: Arc<str>,
-    timeout: Duration,
+    pub(crate) timeout: Duration,
     chain_id: Option<Hash>,
     at: Option<Height>,
     pub(crate) seen: Option<Seen>,
@@ -69,22 +72,8 @@ impl Client {
         if !matches!(parsed.scheme(), "http" | "https") {
             return Err(refuse("it must start with http:// or https://".to_owned()));
         }
-        let mut builder = reqwest::Client::builder()
-            .http1_only()
-            .connect_timeout(CONNECT_TIMEOUT)
-            .pool_idle_timeout(IDLE_TIMEOUT)
-            .redirect(redirect::Policy::none());
-        if is_loopback(&parsed) {
-            // A proxy from the environment would reach its own loopback, not ours.
-            builder = builder.no_proxy();
-        }
-        if parsed.scheme() == "http" {
-            // Loading the system's certificates is slow, and fails on a machine that has none.
-            builder = builder.tls_certs_only([]);
-        } else {
-            builder = certificates.apply(builder).map_err(unusable)?;
-        }
-        let http = builder.build().map_err(|error| unusable(error.into()))?;
+        let connections =
+            Connections::new((parsed.scheme() == "https").then_some(certificates)).map_err(unusable)?;
         let given = parsed.clone();
         // The token is for this machine's node, and no other machine is told it.
         if parsed.scheme() == "http" && is_loopback(&parsed) && parsed.password().is_none() {
@@ -95,7 +84,8 @@ impl Client {
         let [secret_url, url_with_token, url] =
             [given, parsed, name].map(|url| url.as_str().trim_end_matches('/').into());
         Ok(Self {
-            http,
+            connections,
+            flow: Flow::new(),
             secret_url,
             url_with_token,
             url,
@@ -106,7 +96,7 @@ impl Client {
         })
     }
 
-    /// The same client with another limit on one attempt. Time that a call asks to wait is added.
+    /// The same client with another limit on a node's silence. Time that a call asks to wait is added.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }
@@ -387,7 +377,7 @@ impl Client {
     }
 
     fn get(&self, path: &str) -> RequestBuilder {
-        self.http.get(format!("{}{path}", self.url_with_token)).timeout(self.timeout)
+        self.connections.pool().get(format!("{}{path}", self.url_with_token)).timeout(self.timeout)
     }
 
     fn wait(&self, path: &str, wait: Duration) -> RequestBuilder {
@@ -406,7 +396,7 @@ impl Client {
     }
 
     pub(crate) fn post_bytes(&self, path: &str, content_type: &'static str, body: Vec<u8>) -> RequestBuilder {
-        let request = self.http.post(format!("{}{path}", self.url_with_token));
+        let request = self.connections.pool().post(format!("{}{path}", self.url_with_token));
         request.header(header::CONTENT_TYPE, content_type).body(body).timeout(self.timeout)
     }
 
@@ -430,7 +420,14 @@ impl Client {
         if let Some(height) = self.at {
             request = request.header(AT_HEADER, height);
         }
-        let mut response = request.send().await.map_err(|error| self.unreachable(&error))?;
+        let (pool, request) = request.build_split();
+        let mut request = request.map_err(|error| self.unreachable(&error))?;
+        // The library would apply it to the whole answer.
+        let silence = request.timeout_mut().take().unwrap_or(self.timeout);
+        let sent_bytes = request.body().and_then(|body| body.as_bytes()).map_or(0, <[u8]>::len);
+        let mut allowance = Allowance::new(&self.flow, silence, sent_bytes);
+        let mut response = self.within(&allowance, pool.execute(request)).await?;
+        allowance.begin();
         if let Some(chain_id) = header_of(&response, CHAIN_HEADER) {
             self.check_chain(chain_id)?;
             if let Some(((seen, shown), given)) = shown.zip(header_of(&response, SEEN_HEADER)) {
@@ -438,7 +435,8 @@ impl Client {
             }
         }
         let mut body = Vec::new();
-        while let Some(chunk) = response.chunk().await.map_err(|error| self.unreachable(&error))? {
+        while let Some(chunk) = self.within(&allowance, response.chunk()).await? {
+            allowance.extend(chunk.len());
             if body.len() + chunk.len() > max_bytes {
                 return Err(self.unexpected(format!("its answer is over {max_bytes} bytes")));
             }
@@ -450,6 +448,20 @@ impl Client {
             return Err(self.unexpected("it sent a web page".to_owned()));
         }
         if response.status().is_success() { Ok(body.into()) } else { Err(self.refusal(&response, &body)) }
+    }
+
+    async fn within<T>(
+        &self,
+        allowance: &Allowance<'_>,
+        step: impl Future<Output = reqwest::Result<T>>,
+    ) -> Result<T, Error> {
+        match tokio::time::timeout(allowance.left(), step).await {
+            Ok(result) => result.map_err(|error| self.unreachable(&error)),
+            Err(_) => Err(Error::Unreachable {
+                url: self.url.to_string(),
+                reason: "operation timed out".to_owned(),
+            }),
+        }
     }
 
     /// Reads an error. A proxy in front of the node may answer in its own words.

@@ -24,7 +24,7 @@ const MAX_FILE_BYTES: usize = 1 << 20;
 pub struct Certificates([Option<PathBuf>; 3]);
 
 /// When each of the files was last written, and its length.
-pub type Stamps = [Option<(SystemTime, u64)>; 3];
+pub(crate) type Stamps = [Option<(SystemTime, u64)>; 3];
 
 impl Certificates {
     /// Those that the environment names.
@@ -38,8 +38,13 @@ impl Certificates {
         Self(FILES.map(|(variable, name)| named_by(variable).or_else(|| kept(name))))
     }
 
+    /// The files of the authority and of the certificate.
+    pub fn paths(&self) -> [Option<PathBuf>; 2] {
+        [self.0[0].clone(), self.0[1].clone()]
+    }
+
     /// What changes when one of them is renewed.
-    pub fn stamps(&self) -> Stamps {
+    pub(crate) fn stamps(&self) -> Stamps {
         self.0.each_ref().map(|path| {
             let file = fs::metadata(path.as_ref()?).ok()?;
             Some((file.modified().ok()?, file.len()))

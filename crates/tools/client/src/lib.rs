@@ -4,11 +4,12 @@
 //! [`governance`] builds the steps of an upgrade on it.
 
 mod client;
+mod connections;
 pub mod correction;
 mod credentials;
 mod error;
 mod feed;
-pub mod files;
+mod flow;
 mod genesis;
 pub mod governance;
 pub mod keys;
@@ -29,7 +30,7 @@ mod statements;
 mod witnesses;
 
 pub use client::{Client, without_login};
-pub use credentials::{Certificates, Stamps};
+pub use credentials::Certificates;
 pub use error::Error;
 pub use genesis::served_genesis;
 pub use nodes::Nodes;
@@ -38,4 +39,5 @@ pub use proof::{FalseProof, Verifier, age};
 pub use seen::Seen;
 pub use signer::Signer;
 pub use statements::whole_statement;
+pub use stepwise_files as files;
 pub use witnesses::Tip;

@@ -1,6 +1,7 @@
 //! Retry and failover over the nodes of one chain.
 
-use crate::{Client, Error};
+use crate::{Client, Error, flow::Deadline};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use std::{
     collections::BTreeSet,
     sync::{
@@ -37,7 +38,7 @@ pub struct Nodes {
     /// The chain whose governance they have shown. No other is asked about governance.
     chain_id: Arc<OnceLock<Hash>>,
     patience: Duration,
-    deadline: Instant,
+    pub(crate) deadline: Deadline,
 }
 
 impl Nodes {
@@ -50,10 +51,11 @@ impl Nodes {
         clients.retain(|client| named.insert(client.url().to_owned()));
         // Instants overflow long before durations do.
         let patience = patience.min(Duration::from_secs(u32::MAX.into()));
-        Ok(Self { patience, ..Self::until(clients.into(), Instant::now() + patience) }.trusting_either(false))
+        let deadline = Deadline::after(patience, clients.iter().map(|client| &client.flow));
+        Ok(Self { patience, ..Self::until(clients.into(), deadline) }.trusting_either(false))
     }
 
-    fn until(clients: Arc<[Client]>, deadline: Instant) -> Self {
+    fn until(clients: Arc<[Client]>, deadline: Deadline) -> Self {
         Self {
             witnesses: clients.len() / 3 + 1,
             trusts_either: false,
@@ -76,12 +78,13 @@ impl Nodes {
 
     /// The same nodes as if they were made now, with all that is known of them.
     pub fn renewed(&self) -> Self {
-        Self { deadline: Instant::now() + self.patience, ..self.clone() }
+        let deadline = Deadline::after(self.patience, self.clients.iter().map(|client| &client.flow));
+        Self { deadline, ..self.clone() }
     }
 
     /// Each node by itself, with the same deadline.
     pub(crate) fn one_by_one(&self) -> impl Iterator<Item = Self> {
-        self.clients.iter().map(|client| Self::until([client.clone()].into(), self.deadline))
+        self.clients.iter().map(|client| Self::until([client.clone()].into(), self.deadline.clone()))
     }
 
     /// One of them, with all that is known of the chain.
@@ -106,50 +109,73 @@ impl Nodes {
 
     /// Repeats `attempt` until it succeeds or the [witnesses](Self::witnesses) refuse it for good, moving on to the
     /// next node after each error. No node is asked before its `Retry-After`. At the deadline it gives the last error.
+    /// A node whose answer is long in arriving keeps its chance, while the next is asked as well.
     pub async fn retry<T, F>(&self, attempt: impl Fn(Client) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
         let count = self.clients.len();
-        let mut free_at = vec![Instant::now(); count];
+        // None while a node is being asked, and once it is ruled out.
+        let mut free_at = vec![Some(Instant::now()); count];
         let mut misses = vec![0; count];
-        let mut index = self.preferred.load(Ordering::Relaxed);
+        let mut index = (self.preferred.load(Ordering::Relaxed) + count - 1) % count;
         let (mut last, mut refusals) = (None, 0);
+        let (mut running, mut slow_at) = (FuturesUnordered::new(), None);
         loop {
-            let client = &self.clients[index];
-            let error = match timeout_at(self.deadline, attempt(client.clone())).await {
-                Ok(Err(error)) if error.is_retryable() || error.rules_out_node() => error,
-                Ok(Err(error)) if refusals + 1 < self.must_refuse(&error) => {
+            let order = (1..=count).map(|step| (index + step) % count);
+            let next = order.filter_map(|next| Some((free_at[next]?, next))).min_by_key(|(at, _)| *at);
+            let finished = match (next, slow_at.filter(|_| !running.is_empty())) {
+                (Some((at, next)), None) if last.is_none() || at.max(Instant::now()) < self.deadline() => {
+                    if last.is_some() {
+                        sleep_until(at).await;
+                    }
+                    Err(next)
+                }
+                (_, None) => return Err(last.expect("an attempt has failed")),
+                (Some((at, next)), Some(slow_at)) => {
+                    let wait = self.deadline.limit(timeout_at(at.max(slow_at), running.next()));
+                    wait.await.transpose().map(Option::flatten).map_err(|_| next)
+                }
+                (None, Some(_)) => Ok(self.deadline.limit(running.next()).await.flatten()),
+            };
+            let (asked, result): (usize, Result<T, Error>) = match finished {
+                Ok(Some(finished)) => finished,
+                Ok(None) => {
+                    let url = self.clients[index].url().to_owned();
+                    let reason = "none was final before the deadline".to_owned();
+                    return Err(last.unwrap_or(Error::Unreachable { url, reason }));
+                }
+                Err(next) => {
+                    let client = self.clients[next].clone();
+                    (index, free_at[next]) = (next, None);
+                    slow_at = Some(Instant::now() + client.timeout.min(POLL));
+                    running.push(attempt(client).map(move |result| (next, result)));
+                    continue;
+                }
+            };
+            let error = match result {
+                Err(error) if error.is_retryable() || error.rules_out_node() => error,
+                Err(error) if refusals + 1 < self.must_refuse(&error) => {
                     refusals += 1;
                     error
                 }
-                Ok(result) => {
-                    self.preferred.store(index, Ordering::Relaxed);
+                result => {
+                    self.preferred.store(asked, Ordering::Relaxed);
                     return result;
-                }
-                Err(_) => {
-                    let (url, reason) =
-                        (client.url().to_owned(), "none was final before the deadline".to_owned());
-                    return Err(last.unwrap_or(Error::Unreachable { url, reason }));
                 }
             };
             let now = Instant::now();
             // A balancer at that URL may have another node that holds what this one lacks.
             let is_lacking = error.is(Cause::Pruned) || error.is(Cause::NotFound);
-            misses[index] += usize::from(is_lacking);
-            let rest = match error.is_retryable() {
-                true => error.retry_after().unwrap_or(REST),
-                false if is_lacking && misses[index] < crate::source::TRIES => Duration::ZERO,
-                false => Duration::MAX,
+            misses[asked] += usize::from(is_lacking);
+            free_at[asked] = match error.is_retryable() {
+                true => now.checked_add(error.retry_after().unwrap_or(REST)),
+                false => (is_lacking && misses[asked] < crate::source::TRIES).then_some(now),
             };
-            free_at[index] = now.checked_add(rest).unwrap_or(self.deadline);
-            index =
-                (1..=count).map(|step| (index + step) % count).min_by_key(|&next| free_at[next]).unwrap_or(0);
-            if free_at[index].max(now) >= self.deadline {
-                return Err(error);
+            if asked == index {
+                slow_at = Some(now);
             }
             last = Some(error);
-            sleep_until(free_at[index]).await;
         }
     }
 
@@ -159,7 +185,7 @@ impl Nodes {
     }
 
     pub(crate) fn deadline(&self) -> Instant {
-        self.deadline
+        self.deadline.get()
     }
 
     /// Has [`Self::retry`] start with the node at this place.

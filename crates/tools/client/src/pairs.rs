@@ -4,7 +4,7 @@ use crate::{Client, Error, Nodes, witnesses::PAUSE};
 use futures::future::pending;
 use std::time::Duration;
 use stepwise_types::{Hash, api::Cause, lag::STALE_BLOCKS};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 /// A node is stuck once it has shown no new block for this long, and for [`STALE_BLOCKS`].
 const STUCK_AFTER: Duration = Duration::from_secs(5);
@@ -32,7 +32,7 @@ impl Nodes {
         }
         let alone = async |own: &Client, other: &Client| {
             let other = chain_id.map_or(other.clone(), |id| other.on_chain(id));
-            if timeout_at(self.deadline(), out_of_service(other)).await.is_ok()
+            if self.deadline.limit(out_of_service(other)).await.is_some()
                 && let Ok(answer) = Box::pin(ask(self.only(own))).await
                 && may_stand_alone(&answer)
             {

@@ -7,7 +7,7 @@ use stepwise_types::{
     Height,
     api::{Cause, Problem, ProofForm, ProvenAnswer, SignedAnswer},
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 /// Once one validator has answered, the others get this long before all are asked again.
 const GRACE: Duration = Duration::from_secs(3);
@@ -27,8 +27,8 @@ impl Verifier {
             };
             let mut asked = FuturesUnordered::from_iter(nodes.clients().iter().map(ask));
             let (mut answers, mut errors, mut lack) = (Vec::<ProvenAnswer>::new(), Vec::new(), String::new());
-            let mut end = nodes.deadline();
-            while let Ok(Some(result)) = timeout_at(end, asked.next()).await {
+            let mut end = None;
+            while let Some(Some(result)) = nodes.deadline.limit_to(end, asked.next()).await {
                 match result {
                     Ok(answer) => {
                         let joined = joined(answer, &answers);
@@ -37,7 +37,7 @@ impl Verifier {
                             Err(short) => lack = short.0,
                         }
                         answers.push(joined);
-                        end = end.min(Instant::now() + GRACE);
+                        end = end.or(Some(Instant::now() + GRACE));
                     }
                     Err(error) => errors.push(error),
                 }

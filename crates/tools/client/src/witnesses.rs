@@ -14,7 +14,7 @@ use stepwise_types::{
     Hash, Height, NonceTag, Void,
     api::{Problem, Status},
 };
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 /// How soon a node is asked again for an answer that changes with the blocks.
 pub(crate) const PAUSE: Duration = Duration::from_millis(100);
@@ -98,8 +98,8 @@ impl Nodes {
         let mut heard = Vec::from_iter(places.map(|_| Heard { answers: VecDeque::new(), error: None }));
         let (survey_end, mut groups) = (self.deadline().min(Instant::now() + SURVEY), Vec::new());
         while groups.is_empty() || surveys && heard.iter().any(Heard::is_silent) {
-            let end = if groups.is_empty() { self.deadline() } else { survey_end };
-            let Ok(Some((index, result))) = timeout_at(end, asked.next()).await else { break };
+            let end = (!groups.is_empty()).then_some(survey_end);
+            let Some(Some((index, result))) = self.deadline.limit_to(end, asked.next()).await else { break };
             let rest = heard[index].note(result.map(|answer| (key(&answer), answer)));
             asked.extend(rest.map(|rest| ask(index, rest)));
             // A liar can take its word back, but not its witness.

@@ -93,6 +93,7 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
             listener,
             token,
             tls,
+            client_certificates: Certificates::of_home(home.dir()).paths(),
             access_log: access_log.clone(),
             requests_per_second: home.config().requests_per_second.unwrap_or(Config::REQUESTS_PER_SECOND),
             hosts: home.config().api_hosts.clone(),

@@ -1,9 +1,8 @@
 //! A follower's upstream node, over HTTP.
 
 use futures::{FutureExt, future::BoxFuture};
-use std::sync::{Mutex, PoisonError};
 use stepwise_chain::{Request, Response, Source, SourceError};
-use stepwise_client::{Certificates, Client, Stamps};
+use stepwise_client::{Certificates, Client};
 use stepwise_node::{Reply, Upstream};
 use stepwise_types::{
     Height, Transaction,
@@ -14,36 +13,18 @@ use stepwise_types::{
 /// A node that is up to date may have run this many blocks that have no seal of their own.
 const UNSEALED_BLOCKS: Height = 3;
 
-pub struct Http {
-    url: String,
-    certificates: Certificates,
-    /// The client, and the state of the files from which it was made.
-    current: Mutex<(Stamps, Client)>,
-}
+pub struct Http(Client);
 
 impl Http {
     pub fn new(url: &str, certificates: &Certificates) -> anyhow::Result<Self> {
-        let current = (certificates.stamps(), Client::with_certificates(url, certificates)?).into();
-        Ok(Self { url: url.to_owned(), certificates: certificates.clone(), current })
-    }
-
-    /// A client with the present certificates. Files that are half replaced leave the old ones in use.
-    fn client(&self) -> Client {
-        let now = self.certificates.stamps();
-        let (stamps, client) = &mut *self.current.lock().unwrap_or_else(PoisonError::into_inner);
-        if *stamps != now
-            && let Ok(renewed) = Client::with_certificates(&self.url, &self.certificates)
-        {
-            (*stamps, *client) = (now, renewed);
-        }
-        client.clone()
+        Ok(Self(Client::with_certificates(url, certificates)?))
     }
 
     /// Behind a balancer, the node that is found ready need not be the one whose tip comes next. So the tip must reach
     /// the height in an answer that only a node which is up to date gives.
     async fn fresh_tip(&self) -> Result<Response, SourceError> {
-        let served = self.client().governance().await.map_err(|error| SourceError(error.to_string()))?.height;
-        match self.client().ask(Request::Tip).await? {
+        let served = self.0.governance().await.map_err(|error| SourceError(error.to_string()))?.height;
+        match self.0.ask(Request::Tip).await? {
             Response::Tip(tip)
                 if tip.as_ref().map_or(0, |it| it.header.height) < served.saturating_sub(UNSEALED_BLOCKS) =>
             {
@@ -63,7 +44,7 @@ impl Http {
         };
         let (mut replies, mut count) = (Vec::new(), transactions.len().max(1));
         while let Some(part) = transactions[replies.len()..].chunks(count).next() {
-            match self.client().submit_all(part).await {
+            match self.0.submit_all(part).await {
                 Ok(verdicts) => replies.extend(verdicts.into_iter().map(reply)),
                 Err(error) if error.is_over_proxy_limit() && part.len() > 1 => count = part.len() / 2,
                 Err(error) if error.is_over_proxy_limit() => replies.push(Reply::Unsure),
@@ -78,22 +59,22 @@ impl Source for Http {
     fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
         match request {
             Request::Tip => self.fresh_tip().boxed(),
-            _ => async move { self.client().ask(request).await }.boxed(),
+            _ => self.0.ask(request),
         }
     }
 
     fn name(&self) -> String {
-        self.client().name()
+        self.0.name()
     }
 }
 
 impl Upstream for Http {
     fn ready(&self) -> BoxFuture<'_, Result<(), SourceError>> {
-        async move { self.client().ready().await.map_err(|error| SourceError(error.to_string())) }.boxed()
+        async move { self.0.ready().await.map_err(|error| SourceError(error.to_string())) }.boxed()
     }
 
     fn ask_tip(&self, hops: u8) -> BoxFuture<'_, Option<Height>> {
-        async move { self.client().ask_tip(hops).await.ok() }.boxed()
+        async move { self.0.ask_tip(hops).await.ok() }.boxed()
     }
 
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<Vec<Reply>, SourceError>> {
@@ -102,7 +83,7 @@ impl Upstream for Http {
 
     fn govern(&self, message: Message) -> BoxFuture<'_, Result<(), SourceError>> {
         async move {
-            match self.client().govern(&message).await {
+            match self.0.govern(&message).await {
                 Err(error) if error.is_retryable() => Err(SourceError(error.to_string())),
                 Err(error) if error.is_over_proxy_limit() => {
                     tracing::warn!("a governance message cannot be relayed: {error}");

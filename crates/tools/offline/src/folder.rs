@@ -12,6 +12,7 @@ use std::{
     sync::Arc,
 };
 use stepwise_chain::Snapshot;
+use stepwise_client::files;
 use stepwise_state::{Disk, OsDisk};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -37,13 +38,12 @@ impl Folder {
         // An interruption must wait until the folder is on the list.
         let (mut unfinished, existed) = (UNFINISHED.lock(), path.exists());
         fs::create_dir_all(path).map_err(failed())?;
-        if fs::read_dir(path).map_err(failed())?.next().is_some() {
-            let cause = match path.join(MARKER).exists() {
-                true => "holds the work of a run that is going on or was killed; delete it or name another",
-                false => "is not empty; name a new or empty folder",
-            };
+        if path.join(MARKER).exists() {
+            let cause = "holds the work of a run that is going on or was killed; delete it or name another";
             return Err(Error::Refused(format!("{} {cause}", path.display())));
         }
+        files::require_empty(path, &[])
+            .map_err(|error| Error::Refused(format!("{}: {error}", path.display())))?;
         File::create_new(path.join(MARKER)).map_err(failed())?;
         unfinished.insert(path.to_owned(), existed);
         Ok(Self(path.to_owned(), None))
@@ -203,8 +203,7 @@ fn discard_and_exit(code: i32) -> ! {
 
 fn discard(path: &Path, existed: bool, keeps_notes: bool) {
     let remove = || -> io::Result<()> {
-        for entry in fs::read_dir(path)? {
-            let entry = entry?;
+        for entry in files::contents(path)? {
             if keeps_notes && (is_note(&entry) || entry.file_name() == LOCK) {
                 continue;
             }

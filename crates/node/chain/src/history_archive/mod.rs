@@ -15,7 +15,7 @@ mod unproven;
 mod write;
 
 pub use check::CheckedArchive;
-pub use objects::Objects;
+pub use objects::{NAME_STARTS, Objects};
 pub(crate) use unproven::Unproven;
 pub(crate) use write::Run;
 
@@ -55,6 +55,8 @@ struct Shared {
     /// The first block that its node knows it to have held, or the greatest height.
     began: AtomicU64,
     gap_blocks: AtomicU64,
+    /// Why its node's last step failed, if it did.
+    failure: Mutex<Option<String>>,
     /// Held while its node adds a file, or acts on a listing.
     writing: Mutex<()>,
 }
@@ -73,9 +75,19 @@ fn chain_file_name(hash: Hash) -> String {
 impl HistoryArchive {
     /// The archive in `objects`. Nothing is read yet.
     pub fn new(objects: Arc<dyn Objects>) -> Self {
-        let (spans, opened, latest, reached, gap_blocks, writing) = Default::default();
+        let (spans, opened, latest, reached, gap_blocks, failure, writing) = Default::default();
         let began = Height::MAX.into();
-        Self(Arc::new(Shared { objects, spans, opened, latest, reached, began, gap_blocks, writing }))
+        Self(Arc::new(Shared {
+            objects,
+            spans,
+            opened,
+            latest,
+            reached,
+            began,
+            gap_blocks,
+            failure,
+            writing,
+        }))
     }
 
     fn objects(&self) -> &dyn Objects {

@@ -21,7 +21,16 @@ impl Data {
     /// Takes one step towards archiving the blocks that fill a file, or with `all` every sealed block. It says whether
     /// there may be more to do. A failure changes nothing, and is no reason to halt.
     pub fn archive_history(&self, all: bool) -> Result<bool> {
-        self.archive_below(self.history().end(), all, &self.epochs())
+        let result = self.archive_below(self.history().end(), all, &self.epochs());
+        if let Some(archive) = self.history_archive() {
+            *archive.0.failure.lock() = result.as_ref().err().map(Error::to_string);
+        }
+        result
+    }
+
+    /// Why the last such step failed, if it did.
+    pub fn archive_failure(&self) -> Option<String> {
+        self.history_archive()?.0.failure.lock().clone()
     }
 
     /// Archives every sealed block that the node has now.

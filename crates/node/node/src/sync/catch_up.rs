@@ -242,8 +242,8 @@ impl CatchUp {
                 if self.env.host.elapsed() - asked > stale_after(self.env.block_time()) {
                     if self.life.height() == fetched {
                         tracing::warn!(
-                            "waiting: blocks {} to {tip} are final, but no peer in reach has them. Start a \
-                             node that does; if none is left, see docs/operate/disaster-recovery.md",
+                            "waiting: blocks {} to {tip} are final, but no peer in reach has them, or the link is slow. Start a \
+                             node that has them; if none is left, see docs/operate/disaster-recovery.md",
                             fetched + 1
                         );
                     }

@@ -4,12 +4,15 @@
 //! may use, so a new route is closed until it is added there. A handler that members reach must narrow its answer to
 //! [`Viewer::member`].
 
+mod expiry;
 mod log;
 mod own;
+mod pem;
 mod public;
 mod tls;
 mod token;
 
+pub use expiry::{Trouble, Troubles};
 pub use log::AccessLog;
 pub use own::Sent;
 pub use public::{public_problem, public_status};

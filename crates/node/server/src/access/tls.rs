@@ -3,7 +3,11 @@
 //! The files are read again every second, and a connection's certificate is then checked again. So a withdrawal, an
 //! expiry or a new authority needs no restart, and reaches requests that are open.
 
-use super::Viewer;
+use super::{
+    Viewer,
+    expiry::{Term, Trouble},
+    pem::{certificates, public_key, read, withdrawn_keys},
+};
 use parking_lot::Mutex;
 use rustls::{
     RootCertStore, ServerConfig,
@@ -13,7 +17,6 @@ use rustls::{
 };
 use std::{
     collections::HashSet,
-    error::Error,
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -38,14 +41,7 @@ const WITHDRAWN: &str = "withdrawn.crt";
 /// Starts the URI, among a certificate's alternative names, that names a member or a role.
 const NAME_PREFIX: &str = "urn:stepwise:";
 
-/// The length of a full line of an entry.
-const PEM_LINE: usize = 64;
-
-const RELOAD: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
-
-/// Room for over 10,000 withdrawn certificates.
-const MAX_FILE_BYTES: u64 = 16 << 20;
 
 /// The certificates in one folder, kept up to date.
 pub struct Tls {
@@ -66,6 +62,8 @@ struct Files {
 struct Keys {
     acceptor: TlsAcceptor,
     verifier: Arc<dyn ClientCertVerifier>,
+    /// When the authority and the node's own certificate are valid.
+    terms: [Option<Term>; 2],
 }
 
 /// The other end of one connection.
@@ -115,28 +113,24 @@ impl Tls {
         read_keys(folder).map(drop)
     }
 
-    /// Follows the folder for ever. Keys that are half replaced leave the old ones in use, but while the withdrawn
-    /// certificates are unknown, none counts.
-    pub(crate) async fn follow(self: Arc<Self>) {
-        let mut reported = None;
-        loop {
-            tokio::time::sleep(RELOAD).await;
-            let tls = self.clone();
-            let trouble = tokio::task::spawn_blocking(move || tls.reload()).await.ok().flatten();
-            if let Some(error) = trouble.as_ref().filter(|_| trouble != reported) {
-                tracing::error!(%error, "cannot read the TLS files");
-            }
-            reported = trouble;
-        }
-    }
-
-    fn reload(&self) -> Option<String> {
+    /// Reads the folder again, and says what is wrong with it. Keys that are half replaced leave the old ones in use,
+    /// but while the withdrawn certificates are unknown, none counts.
+    pub(super) fn reload(&self) -> Vec<Trouble> {
         let (keys, last) = (read_keys(&self.folder), self.current.borrow().clone());
         let withdrawn = withdrawn_or(&self.folder, &self.note, last.withdrawn.as_ref());
-        let trouble = withdrawn.as_ref().err().or(keys.as_ref().err()).map(io::Error::to_string);
+        let unread = keys
+            .as_ref()
+            .err()
+            .map(|error| Trouble::Coming(format!("{error}. The old keys stay in use until the node stops")));
+        let unlisted = withdrawn
+            .as_ref()
+            .err()
+            .map(|error| Trouble::Present(format!("{error}. So every certificate is refused")));
         let keys = keys.unwrap_or_else(|_| last.keys.clone());
+        let terms = keys.terms.into_iter().zip([AUTHORITIES, CERTIFICATE]);
+        let dates = terms.filter_map(|(term, name)| term?.trouble(&self.folder.join(name), UnixTime::now()));
         self.current.send_replace(Files { keys, withdrawn: withdrawn.ok() }.into());
-        trouble
+        dates.chain(unlisted).chain(unread).collect()
     }
 
     /// Completes a handshake with a client whose certificate an authority has signed.
@@ -180,7 +174,8 @@ impl Files {
         let withdrawn = self.withdrawn.as_ref().ok_or(Bar::UnreadableList)?;
         let (own, issuers) = chain.split_first().ok_or(Bar::Invalid)?;
         self.keys.verifier.verify_client_cert(own, issuers, UnixTime::now()).map_err(|_| Bar::Invalid)?;
-        if chain.iter().any(|it| public_key(it).is_ok_and(|key| withdrawn.contains(&key))) {
+        // A client's file often ends with its issuer's certificate, which so comes into the list too.
+        if public_key(own).is_ok_and(|key| withdrawn.contains(&key)) {
             return Err(Bar::Withdrawn);
         }
         let own = EndEntityCert::try_from(own).map_err(|_| Bar::Invalid)?;
@@ -199,17 +194,21 @@ fn named<'a>(uris: impl Iterator<Item = &'a str>) -> Option<Viewer> {
 
 fn read_keys(folder: &Path) -> io::Result<Keys> {
     let provider = Arc::new(aws_lc_rs::default_provider());
-    let verifier = read(&folder.join(AUTHORITIES), |text| {
+    let (verifier, trusted) = read(&folder.join(AUTHORITIES), |text| {
         let mut roots = RootCertStore::empty();
-        certificates(text)?.into_iter().try_for_each(|authority| roots.add(authority))?;
-        Ok(WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?)
+        let authorities = certificates(text)?;
+        let term = Term::of_any(&authorities);
+        authorities.into_iter().try_for_each(|authority| roots.add(authority))?;
+        Ok((WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?, term))
     })?;
     let key = read(&folder.join(KEY), |text| Ok(PrivateKeyDer::from_pem_slice(text.as_bytes())?))?;
     let server = ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
     let server = server.map_err(io::Error::other)?.with_client_cert_verifier(verifier.clone());
-    let server =
-        read(&folder.join(CERTIFICATE), |text| Ok(server.with_single_cert(certificates(text)?, key)?))?;
-    Ok(Keys { acceptor: Arc::new(server).into(), verifier })
+    let (own, server) = read(&folder.join(CERTIFICATE), |text| {
+        let chain = certificates(text)?;
+        Ok((Term::of_all(&chain), server.with_single_cert(chain, key)?))
+    })?;
+    Ok(Keys { acceptor: Arc::new(server).into(), verifier, terms: [trusted, own] })
 }
 
 /// The list, or else the `known` one. A list may vanish in a renewal of the folder, which readmits nobody.
@@ -233,66 +232,13 @@ fn read_withdrawn(folder: &Path) -> io::Result<Option<HashSet<Vec<u8>>>> {
     if !path.try_exists()? && !path.is_symlink() {
         return Ok(None);
     }
-    read(&path, |text| {
-        // A PEM reader skips what it does not know, and so would pass over a key, a CRL or a damaged entry.
-        let listed = certificates(text)?;
-        let is_blank = text.lines().map(str::trim).all(|line| line.is_empty() || line.starts_with('#'));
-        if whole_entries(text) != Some(listed.len()) || listed.is_empty() != is_blank {
-            return Err("it may hold only certificates in PEM form".into());
-        }
-        Ok(Some(listed.iter().map(public_key).collect::<Result<_, _>>()?))
-    })
-}
-
-/// How many certificates a text holds, unless something between them may be the remains of one. The descriptions that
-/// OpenSSL writes there are not.
-fn whole_entries(text: &str) -> Option<usize> {
-    let (mut count, mut is_inside) = (0, false);
-    for line in text.lines().map(str::trim) {
-        let is_encoded = line.chars().all(|it| it.is_ascii_alphanumeric() || "+/=".contains(it));
-        match (is_inside, line) {
-            (false, "-----BEGIN CERTIFICATE-----") => is_inside = true,
-            (true, "-----END CERTIFICATE-----") => (count, is_inside) = (count + 1, false),
-            (true, _) if is_encoded => {}
-            (false, _) if line.starts_with('#') && !line.contains("CERTIFICATE-") && !line.contains('\0') => {
-            }
-            (false, _)
-                if !(is_encoded && line.len() >= PEM_LINE
-                    || line.contains("----")
-                    || line.contains('\0')) => {}
-            _ => return None,
-        }
-    }
-    (!is_inside).then_some(count)
-}
-
-fn public_key(certificate: &CertificateDer<'_>) -> Result<Vec<u8>, webpki::Error> {
-    Ok(EndEntityCert::try_from(certificate)?.subject_public_key_info().to_vec())
-}
-
-fn certificates(text: &str) -> Result<Vec<CertificateDer<'static>>, Box<dyn Error>> {
-    Ok(CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?)
-}
-
-fn read<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T, Box<dyn Error>>) -> io::Result<T> {
-    let text = fs::File::open(path).and_then(|file| io::read_to_string(io::Read::take(file, MAX_FILE_BYTES)));
-    let parsed = text.map_err(Box::from).and_then(|text| match (text.len() as u64) < MAX_FILE_BYTES {
-        true => parse(&text),
-        false => Err(format!("it must be smaller than {} MiB", MAX_FILE_BYTES >> 20).into()),
-    });
-    parsed.map_err(|error| io::Error::other(format!("{}: {error}", path.display())))
+    read(&path, withdrawn_keys).map(Some)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use stepwise_types::PublicKey;
-
-    #[test]
-    fn an_endless_file_is_refused_and_not_cut_short() {
-        let error = read("/dev/zero".as_ref(), |_| Ok(())).unwrap_err();
-        assert_eq!(error.to_string(), "/dev/zero: it must be smaller than 16 MiB");
-    }
 
     #[test]
     fn a_certificate_with_no_name_or_two_names_nobody() {

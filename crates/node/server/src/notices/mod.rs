@@ -39,6 +39,7 @@ kinds! {
     Parked, "parked", Critical, "Items parked";
     Stuck, "stuck", Critical, "Stuck";
     CorrectionStopped, "correction-stopped", Critical, "Correction stopped";
+    CertificateUnusable, "certificate-unusable", Critical, "Certificate unusable";
     Correcting, "correcting", Warning, "Correcting";
     CallsHeld, "calls-held", Warning, "Calls suspended";
     Syncing, "syncing", Warning, "Syncing";
@@ -63,6 +64,8 @@ kinds! {
     RosterLapsed, "roster-lapsed", Warning, "Roster change lapsed";
     BlockTimeLapsed, "block-time-lapsed", Warning, "Block time change lapsed";
     CapacityLapsed, "capacity-lapsed", Warning, "Capacity change lapsed";
+    ArchiveFailing, "archive-failing", Warning, "Archive failing";
+    CertificateExpiring, "certificate-expiring", Warning, "Certificate expiring";
     OverBudget, "over-budget", Warning, "Slow";
     BlownFuse, "blown-fuse", Warning, "Slow";
     Paused, "paused", Info, "Paused";
@@ -100,10 +103,11 @@ impl Finding {
 /// The notices that apply, the gravest first. A node that serves also has a status and its latest blocks.
 pub fn notices(
     node: &NodeStatus,
-    abstention: Option<stepwise_node::Wait>,
+    app: &crate::App,
     served: Option<(&Status, &[RecentBlock])>,
 ) -> Vec<Notice> {
-    let mut findings = Vec::from_iter(node::findings(node, abstention));
+    let mut findings = Vec::from_iter(node::findings(node, app.node.abstention()));
+    findings.extend(node::upkeep(&app.certificates.get(), app.node.archive_failure()));
     if let Some((status, blocks)) = served {
         findings.extend(Chain { status, blocks }.findings());
         findings.extend(governance::findings(status));

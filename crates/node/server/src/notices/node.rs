@@ -1,6 +1,7 @@
 //! Notices that a node can give in every condition.
 
 use super::{Finding, Kind, words};
+use crate::access::Trouble;
 use stepwise_node::{Unavailable, Wait};
 use stepwise_types::api::{Condition, NodeStatus, Voters};
 
@@ -28,6 +29,22 @@ pub fn findings(node: &NodeStatus, abstention: Option<Wait>) -> impl Iterator<It
             .then("Check the machine that `witness` names in config.toml, and the network between the two.")
     });
     [condition(node), witness, clocks, node.voters.as_ref().and_then(margin), idle].into_iter().flatten()
+}
+
+/// What the operator must mend beside the chain: certificates and the archive.
+pub fn upkeep(certificates: &[Trouble], archive: Option<String>) -> impl Iterator<Item = Finding> {
+    let certificates = certificates.iter().map(|trouble| {
+        let (kind, text) = match trouble {
+            Trouble::Present(text) => (Kind::CertificateUnusable, text),
+            Trouble::Coming(text) => (Kind::CertificateExpiring, text),
+        };
+        kind.because(format!("The TLS file {text}.")).then("Replace the file. The node needs no restart.")
+    });
+    certificates.chain(archive.map(|error| {
+        Kind::ArchiveFailing
+            .because(format!("Blocks cannot be archived, and so are not pruned: {error}."))
+            .then("Mend the archive before this node's disk is full. The node keeps trying.")
+    }))
 }
 
 fn sentence(text: &str) -> String {

@@ -248,12 +248,10 @@ impl Folder {
         let failed = || format!("cannot use {}", dir.display());
         fs::create_dir_all(dir).with_context(failed)?;
         let is_used = dir.join(PROGRESS).exists();
-        let mut names = fs::read_dir(dir).with_context(failed)?;
+        let mut names =
+            stepwise_client::files::contents(dir).with_context(failed)?.into_iter().map(|it| it.file_name());
         ensure!(
-            is_used
-                || names.all(|it| it.is_ok_and(
-                    |it| it.file_name() == LOCK || it.file_name() == SCRATCH && dir.join(LOCK).exists()
-                )),
+            is_used || names.all(|it| it == LOCK || it == SCRATCH && dir.join(LOCK).exists()),
             "{} holds other files; give each upgrade a new or empty folder",
             dir.display()
         );

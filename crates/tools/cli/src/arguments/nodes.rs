@@ -39,7 +39,7 @@ impl NodeUrls {
 pub struct Connection {
     #[command(flatten)]
     pub nodes: NodeUrls,
-    /// How long to keep trying [default: 15s for a read, 2m to wait for a block]
+    /// How long to keep trying, apart from the time in which answers arrive [default: 15s for a read, 2m to wait for a block]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     timeout: Option<Duration>,
     /// Keep the latest block that the nodes have shown in this file, and take no answer from a history that lacks it

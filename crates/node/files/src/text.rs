@@ -25,20 +25,28 @@ pub enum LineError {
 pub fn read_text(path: &Path, max_bytes: usize) -> io::Result<String> {
     let read = || {
         let file = File::open(path)?;
-        let too_large = || io::Error::other(format!("it is larger than the limit of {max_bytes} bytes"));
         if file.metadata()?.len() > max_bytes as u64 {
-            return Err(too_large().into());
+            return Err(too_large(max_bytes));
         }
-        let (mut lines, mut text) = (Lines::new(file, max_bytes)?, String::new());
-        while let Some(line) = lines.next_line()? {
-            text.extend([&line.text, "\n"]);
-            if lines.bytes() > max_bytes as u64 {
-                return Err(too_large().into());
-            }
-        }
-        Ok::<_, LineError>(text)
+        decode(file, max_bytes)
     };
-    read().map_err(|error| io::Error::other(format!("cannot read {}: {error}", path.display())))
+    read().map_err(|error| io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())))
+}
+
+/// The same for any source. Its errors name no file.
+pub fn decode(source: impl Read + Send, max_bytes: usize) -> io::Result<String> {
+    let (mut lines, mut text) = (Lines::new(source, max_bytes).map_err(io::Error::other)?, String::new());
+    while let Some(line) = lines.next_line().map_err(io::Error::other)? {
+        text.extend([&line.text, "\n"]);
+        if lines.bytes() > max_bytes as u64 {
+            return Err(too_large(max_bytes));
+        }
+    }
+    Ok(text)
+}
+
+fn too_large(max_bytes: usize) -> io::Error {
+    io::Error::other(format!("it is larger than the limit of {max_bytes} bytes"))
 }
 
 /// One line of text.
