@@ -96,6 +96,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [pinned-formats.md](decisions/pinned-formats.md) | Every format of 0.8.0, and the test that pins it |
 | [a-manual-for-strangers.md](decisions/a-manual-for-strangers.md) | A manual for strangers |
 | [dashboard.md](decisions/dashboard.md) | One page for upgrade day |
+| [ordinary-setups.md](decisions/ordinary-setups.md) | Slow links, new disks, real buckets and expiring certificates |
 | [steady-tests.md](decisions/steady-tests.md) | Reserving a devnet's ports, and making overload in tests certain |
 | [full-trial-and-shadow-run.md](decisions/full-trial-and-shadow-run.md) | The full trial and the shadow run |
 | [what-0-7-0-keeps-of-0-6-0.md](decisions/what-0-7-0-keeps-of-0-6-0.md) | Which code for peers of 0.6.0 had to stay |

@@ -312,6 +312,18 @@ def test_a_members_certificate_shows_the_chain_and_its_own_payments_alone(net):
         net.run("upgrade", "lift", OPERATORS)
 
 
+def test_the_page_shows_the_capacity_the_work_done_ahead_and_a_pending_payments_outcome(devnet, page):
+    expect(fact(page, "chain", "Capacity")).to_contain_text(f"{devnet.run('status')['capacity']:,} transfers")
+    devnet.run("upgrade", "propose", "--code", V2, "--height=100000", OPERATORS)
+    expect(fact(page, "node", "Converted ahead")).to_contain_text("A restart would keep")
+    payment = "a" * 64
+    fates = [{"status": "pending", "reason": "held"}]
+    page.route(f"**/v1/transactions/{payment}", lambda it: it.fulfill(json={"id": payment, **fates[-1]}))
+    expect(search(page, payment)).to_contain_text("to lift their suspension")
+    fates.append({"status": "expired"})
+    expect(page.locator("#results .tag")).to_have_text("expired")
+
+
 def test_a_new_homes_token_opens_all_of_it(net):
     api, home = f"127.0.0.1:{own_ports(1)[0]}", net.folder / "follower"
     net.run(

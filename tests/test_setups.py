@@ -20,7 +20,9 @@ def test_a_new_disk_takes_a_home_and_keeps_its_own_folder(tmp_path):
         (tmp_path / name / "lost+found").mkdir(parents=True)
         return tmp_path / name
 
-    stepwise("node", "witness", "--home", disk("witness"), "--validator", "0" * 63 + "1")
+    stepwise(
+        "node", "witness", "--home", disk("witness"), "--api=127.0.0.1:7710", "--validator", "0" * 63 + "1"
+    )
     stepwise("genesis", "generate", "--accounts=20", "--out", disk("genesis"))
     (tmp_path / "bad.csv").write_text("no ledger\n")
     assert attempt("genesis", "import", tmp_path / "bad.csv", "--out", disk("failed")).returncode != 0

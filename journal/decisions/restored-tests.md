@@ -12,7 +12,7 @@ The numbers are those of the review that found them.
 | 17 | Further seeds until an event occurs | Restored: the seeds are fixed. Four scenarios force the kinds of return. The other events are still left to the seeds, and the rarest that was counted occurred five times |
 | 18 | The `pace` checker | Each block with no step needs a cause. **The seeds still judge eight blocks together:** with a floor for short stretches, 7 of the first 13 failed. `known_issue_each_single_block_of_a_migration_keeps_the_least_pace` judges each block, and fails with no fault. The slowing of 6 under a ceiling fails a few seeds, and is `known_issue_a_liar_leaves_a_migration_under_a_ceiling_the_least_pace` |
 | 19 | Lapsed upgrades | [Fixed in the command](../bugs/checks/k162-devnet-upgrade-lapses.md), which now proposes again itself. The tests' loops are gone |
-| 20 | `Discard` | Restored in the simulator: it earns no time for a download, and a real loss of data earns at most 32 round trips. `load` knows no rate for its links, and still has no bound, which `known_issue_load_does_not_excuse_a_download_that_never_ends` shows |
+| 20 | `Discard` | Restored in the simulator: it earns no time for a download, and a real loss of data earns at most 32 round trips. `load` knows no rate for its links, and allows a minute, and a second for each MiB of the largest state: `load_does_not_excuse_a_download_that_never_ends` |
 | 21 | `load` without `--faults` | Restored: it excuses no wait, and judges falling behind. `without_a_list_it_takes_trouble_that_clients_saw_to_excuse_a_wait` became `without_a_list_nothing_excuses_a_wait` |
 | 22 | A garbling inverse | Restored, with a module whose two mistakes cancel |
 | 23 | Validators without a seat | Restored: they have the deadline of all others |

@@ -128,6 +128,7 @@ fn pending_changes(state: &State) -> Vec<(ChangeKind, &Reports)> {
 impl ValidatorRow {
     fn problem(&self, limits_pace: bool, capacity: u64) -> Option<ValidatorProblem> {
         let reported = |state| self.reports.iter().any(|it| it.state == state);
+        let is_on_trial = |change| change == ChangeKind::Upgrade && self.trial.is_some_and(|it| !it.complete);
         let is_idle = self.voting == Some(false);
         let gravest_first = [
             (
@@ -163,7 +164,7 @@ impl ValidatorRow {
                 "Its operator must update it before the protocol changes.",
             ),
             (
-                reported(ReadyState::Silent),
+                self.reports.iter().any(|it| it.state == ReadyState::Silent && !is_on_trial(it.change)),
                 "No report yet",
                 "If this lasts, ask its operator to run `stepwise node ready`.",
             ),

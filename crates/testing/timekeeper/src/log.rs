@@ -4,6 +4,12 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 use stepwise_types::{BlockTimeChange, Height, Params};
 
+/// The time that a node has for fetching the smallest state.
+pub const SHORTEST_DOWNLOAD: Duration = Duration::from_secs(60);
+
+/// The bytes a second at which it must fetch a larger one, if the links' rate is not known.
+const SLOWEST_DOWNLOAD: u64 = 1 << 20;
+
 /// When each block became final.
 #[derive(Clone, Debug)]
 pub struct Chain {
@@ -121,9 +127,14 @@ pub struct Stretch {
 }
 
 impl Log {
-    /// An empty log of a node that can fetch the whole state in this time. By default there is no bound.
+    /// An empty log of a node that can fetch the whole state in this time. By default it has a minute.
     pub fn downloading_for(longest: Duration) -> Self {
         Self { longest_download: Some(longest), ..Self::default() }
+    }
+
+    /// Bounds its downloads by the size of the state.
+    pub fn may_download(&mut self, bytes: u64) {
+        self.longest_download = Some(SHORTEST_DOWNLOAD + Duration::from_secs(bytes / SLOWEST_DOWNLOAD));
     }
 
     /// Adds a look that was taken at some moment of `span`, such as from a question to its answer.

@@ -1,6 +1,9 @@
 //! Finds when a node had caught up after its faults, and whether that was in time.
 
-use crate::{Breach, Chain, FaultKind, Log, Standing, log::Stretch};
+use crate::{
+    Breach, Chain, FaultKind, Log, Standing,
+    log::{SHORTEST_DOWNLOAD, Stretch},
+};
 use std::{ops::Range, time::Duration};
 use stepwise_types::Height;
 
@@ -46,7 +49,7 @@ impl Absence {
         let held = before.map_or(0, |it| it.standing.height).max(1);
         let downloading = later().take_while(|it| has_lost_data && it.standing.height < held);
         let download = downloading.last().map_or(Duration::ZERO, |it| it.until - span.end);
-        let download = download.min(log.longest_download.unwrap_or(Duration::MAX));
+        let download = download.min(log.longest_download.unwrap_or(SHORTEST_DOWNLOAD));
 
         let grace = (span.end - span.start).saturating_add(download);
         let tenth = chain.tip_at(span.end.saturating_add(grace)) + Height::from(RETURN_BLOCKS);

@@ -116,19 +116,20 @@ fn a_download_earns_no_more_than_its_bound() {
         judge(&chain(50), &log).breaches.iter().any(|it| matches!(it, Breach::Late { .. }))
     };
     assert!(is_late(30) && !is_late(140));
+    let mut large = story.log();
+    large.may_download(80 << 20);
+    assert_eq!(large.longest_download, Some(seconds(140)));
 }
 
-/// `load` knows neither the state's size nor the links' rate, and so gives no bound.
 #[test]
-#[should_panic(expected = "known issue: it is excused")]
-fn known_issue_load_does_not_excuse_a_download_that_never_ends() {
+fn load_does_not_excuse_a_download_that_never_ends() {
     let is_late = |kind| {
         let story =
             Story { faults: vec![(kind, 62..63)], is_empty: 63..999, refuses: 62..999, ..Story::default() };
         story.breaches().iter().any(|it| matches!(it, Breach::Late { .. }))
     };
     assert!(is_late(Outage));
-    assert!(is_late(DataLoss), "known issue: it is excused");
+    assert!(is_late(DataLoss));
 }
 
 #[test]

@@ -166,6 +166,9 @@ impl PendingUpgrade {
                 "This node does not hear what the validators have tried.",
                 "Ask a validator that votes.",
             ),
+            false if complete + self.down.unwrap_or(0) >= self.needed => {
+                self.caution(items, "Bring back the ready validators that are down.")
+            }
             false => self
                 .caution(items, "Wait for their trials. If the notice is too short, propose a later height."),
         };
@@ -220,6 +223,18 @@ mod tests {
         };
         change(&mut upgrade);
         upgrade.verdict(at_least)
+    }
+
+    #[test]
+    fn nobody_is_told_to_wait_for_the_trial_of_a_validator_that_is_down() {
+        let verdict = verdict_after(None, |upgrade| {
+            upgrade.down = Some(3);
+            upgrade.validators[..3]
+                .iter_mut()
+                .for_each(|it| (it.state, it.trial) = (Some(ReadyState::Down), None));
+        });
+        let advice = String::from_iter(verdict.reasons.into_iter().filter_map(|it| it.next_step));
+        assert!(advice.contains("that are down") && !advice.contains("Wait for their trials"), "{advice}");
     }
 
     #[test]

@@ -8,7 +8,7 @@ use crate::{Epochs, Error, Handover, Result};
 use rayon::prelude::*;
 use serde::Serialize;
 use std::collections::BTreeSet;
-use stepwise_types::{Hash, Header, Height};
+use stepwise_types::{Genesis, Hash, Header, Height};
 
 /// The files that are checked at once.
 const PARALLEL_FILES: usize = 64;
@@ -152,11 +152,26 @@ impl HistoryArchive {
         let mut epochs = epochs.map_err(|error| refuse(format!("names false validators: {error}")))?;
         for hash in self.chain_files()? {
             match self.chain(hash) {
-                Ok((handovers, _)) => epochs = epochs.extended(&handovers).unwrap_or(epochs),
+                Ok((handovers, _)) => epochs = later(epochs, &genesis, &handovers),
                 Err(Error::Damaged(_)) => {}
                 Err(error) => return Err(error),
             }
         }
         Ok(epochs)
     }
+}
+
+/// The terms that follow from `known` and another chain file's `handovers`. Where they part, the branch that has had
+/// all of the other's losses and one more is the later.
+fn later(known: Epochs, genesis: &Genesis, handovers: &[Handover]) -> Epochs {
+    let known = known.extended(handovers).unwrap_or(known);
+    let losses = |handovers: &mut dyn Iterator<Item = &Handover>| {
+        let recoveries = handovers.filter_map(|it| Some(&it.recovery()?.recovery));
+        Vec::from_iter(recoveries.filter(|it| it.may_lose_payments).cloned())
+    };
+    let (ours, theirs) = (losses(&mut known.handovers()), losses(&mut handovers.iter()));
+    if theirs.len() > ours.len() && theirs.starts_with(&ours) {
+        return Epochs::new(genesis).and_then(|first| first.extended(handovers)).unwrap_or(known);
+    }
+    known
 }

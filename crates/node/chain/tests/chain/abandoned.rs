@@ -102,13 +102,21 @@ fn a_check_fails_an_archive_that_ends_in_abandoned_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: nothing orders the two branches")]
-fn known_issue_a_check_fails_an_archive_that_ends_after_an_abandoned_change_of_validators() {
+fn a_check_fails_an_archive_that_ends_after_an_abandoned_change_of_validators() {
     let disk = MemDisk::new();
     let abandoned = follower(&disk, 3);
     approach_a_change(&abandoned);
     blocks(&abandoned, 3);
     abandoned.archive_history(true).unwrap();
-    after_a_loss(&disk).survey_archive().unwrap();
-    assert!(last_archived(&disk).is_err(), "known issue: nothing orders the two branches");
+    assert!(last_archived(&disk).is_ok());
+    let live = after_a_loss(&disk);
+    live.survey_archive().unwrap();
+    assert!(last_archived(&disk).is_err());
+
+    // The abandoned branch's chain file stays, and fails nothing.
+    let is_abandoned =
+        |name: &String| name.ends_with(".blocks") && !name.ends_with(&format!("{:020}.blocks", 3));
+    disk.list().unwrap().into_iter().filter(is_abandoned).for_each(|name| disk.remove(&name).unwrap());
+    live.survey_archive().and_then(|()| live.archive_every_block()).unwrap();
+    assert_eq!(last_archived(&disk), Ok(4));
 }

@@ -1,6 +1,6 @@
 // The figures of the chain, its payments and this node.
 
-import { element, facts, fill, hash } from "./dom.js";
+import { element, facts, fill, hash, tag } from "./dom.js";
 import { clock, count, several, size } from "./words.js";
 
 const hasState = (node) => node.applied_time_ms !== null;
@@ -28,6 +28,15 @@ export function showPayments({ payments: { now, before } }) {
     element("tr", element("th", name), flows.map((flow) => element("td", flow[field] === null ? "–" : words(flow[field]))))));
 }
 
+function machines({ measured, could_carry, below_minimum }) {
+  const slow = below_minimum.map(({ name, carries }) => `${name} carries ${count(carries)}`);
+  return slow.length ? tag("warn", `Below the minimum: ${slow.join(", ")}`) : `The slowest of ${count(measured)} measured carries ${count(could_carry)}`;
+}
+
+function convertedAhead({ items, saved_items, total_items, bytes }) {
+  return `${count(items)} of ${several(total_items, "items")}, in ${size(bytes)}. A restart would keep ${count(saved_items)}`;
+}
+
 export function showChain(status) {
   const held = status.held_calls;
   fill("chain-facts", facts([
@@ -38,6 +47,8 @@ export function showChain(status) {
     ["Layout", status.provisional ? `${status.layout}, provisional` : status.layout],
     ["Protocol", status.protocol],
     ["Block time", `${count(status.block_time_ms)} ms, with a budget of ${count(status.budget_ms)} ms`],
+    ["Capacity", status.capacity && `${count(status.capacity)} transfers a second`],
+    ["Machines", status.machines && machines(status.machines)],
     ["Chain id", hash(status.chain_id)],
     ["Calls suspended", held && `${held.all ? "all" : held.kinds.join(", ")}, since height ${count(held.since)}`],
   ]));
@@ -49,6 +60,7 @@ export function showNode(node) {
     ["May it stop?", node.identity && `${leave.may_stop ? "Yes, once stepwise node may-stop has reserved it" : "No"}: ${leave.reason}`],
     ["Over budget", `${several(node.over_budget_blocks, "blocks")} since it started`],
     ["Stopped at the fuse", `${several(node.blown_fuses, "blocks")} since it started`],
+    ["Converted ahead", node.staging && convertedAhead(node.staging)],
     ["Pool", several(node.pool_transactions, "transactions")],
     ["Disk", `${size(node.disk_bytes)} used, ${size(node.free_bytes)} free`],
     ["Peak memory", node.peak_rss_bytes && size(node.peak_rss_bytes)],

@@ -8,7 +8,15 @@ import { capital, clock, count } from "./words.js";
 /** One search reads at most so many pages of the feed, since each may cost a validator 20,000 calls. */
 const FEED_PAGES = 12;
 const SHOWN_CALLS = 20;
-const TONES = { succeeded: "good", failed: "bad", expired: "bad", pending: "idle" };
+const TONES = { succeeded: "good", failed: "bad", expired: "bad", pending: "idle", unknown: "idle" };
+const PENDING_MS = 1000;
+const WAITS = {
+  backlog: "for room in a block",
+  queued: "for its member's turn",
+  held: "for the operators to lift their suspension",
+  converting: "for a large account's conversion",
+  parked: "for the repair of a parked item",
+};
 
 const get = (route, parameters) => ask(`${route}?${new URLSearchParams(parameters)}`);
 const verbatim = (value) => element("bdi.verbatim", typeof value === "string" ? value : JSON.stringify(value));
@@ -67,29 +75,50 @@ async function recentPayments(account, height) {
   return [view, more];
 }
 
-function payment(call) {
-  return element("article", element("h3", "Payment"), element("dl", facts([
+const payment = (call) => element("article", paymentFacts(call));
+
+function paymentFacts(call) {
+  return [element("h3", "Payment"), element("dl", facts([
     ["Id", hash(call.id)],
     ["Outcome", outcome(call)],
     ["Block", call.height && [count(call.height), call.time_ms && `, ${clock(call.time_ms)}`]],
     ["Signed by", hash(call.signer)],
     [call.excerpt ? "Excerpt" : "Call", call.call && prose(call.call)],
     ["Changes", call.postings?.length > 0 && call.postings.map(posting)],
-  ])));
+    ["Waits", call.status === "pending" && [WAITS[call.reason] ?? "for a block", call.expected_height && `, probably until block ${count(call.expected_height)}`]],
+  ]))];
+}
+
+/** A payment's status, with its call if it has run. */
+async function withCall(status) {
+  const { calls } = status.height ? await readBlocks(status.height, status.height, {}, { pages: FEED_PAGES }) : {};
+  return calls?.find((call) => call.id === status.id) ?? status;
+}
+
+/** Keeps a pending payment up to date, while its search is the latest. */
+async function follow(id, view, search) {
+  while (latest === search && !byId("found").hidden) {
+    await new Promise((resolve) => setTimeout(resolve, PENDING_MS));
+    const { answer } = await ask(`v1/transactions/${id}`);
+    if (!answer) continue;
+    fill(view, paymentFacts(await withCall(answer)));
+    if (!["pending", "unknown"].includes(answer.status)) return;
+  }
 }
 
 // Each look-up gives what it has `found`, or a `note` that says why it has found nothing.
 
-async function asPayment(id) {
+async function asPayment(id, search) {
   if (!/^[0-9a-f]{64}$/.test(id)) return { note: "It is not a payment's id, which has 64 hex digits." };
   const { answer, problem } = await ask(`v1/transactions/${id}`);
-  if (!answer) return { note: `The search for a payment failed. ${failure(problem)}.` };
+  if (!answer) return { hasFailed: true, note: `The search for a payment failed. ${failure(problem)}.` };
   if (answer.status === "unknown") {
     const { found } = await inIndex({ id });
     return { found, note: "This node knows of no such payment that you may see. It may have run long ago, or wait on another node." };
   }
-  const { calls } = answer.height ? await readBlocks(answer.height, answer.height, {}, { pages: FEED_PAGES }) : {};
-  return { found: payment(calls?.find((call) => call.id === id) ?? answer) };
+  const found = payment(await withCall(answer));
+  if (answer.status === "pending") follow(id, found, search);
+  return { found };
 }
 
 async function inIndex(wanted) {
@@ -99,12 +128,19 @@ async function inIndex(wanted) {
   return { note: answer.next ? "The search for a reference is unfinished. GET /v1/payments can go on with it." : "No payment that you may see has this reference." };
 }
 
+/** A field of an account's row. A list of objects, such as its currencies, is a table. */
+function field(value) {
+  if (!Array.isArray(value) || !value.length || !value.every((row) => row?.constructor === Object)) return verbatim(value);
+  const names = [...new Set(value.flatMap(Object.keys))];
+  return table(names.map((name) => [capital(name), (row) => (name in row ? verbatim(row[name]) : null)]), value);
+}
+
 async function asAccount(account) {
   const { answer, problem } = await ask("v1/query", JSON.stringify({ account: { account } }));
   if (problem?.status === 403) return { note: "Your certificate shows no account with this id." };
-  if (!answer) return { note: `The search for an account failed. ${failure(problem)}.` };
+  if (!answer) return { hasFailed: !(problem?.status < 500), note: `The search for an account failed. ${failure(problem)}.` };
   if (answer.result === null) return { note: `No account has this id at height ${count(answer.height)}.` };
-  const fields = Object.entries(answer.result).map(([name, value]) => [capital(name), verbatim(value)]);
+  const fields = Object.entries(answer.result).map(([name, value]) => [capital(name), field(value)]);
   return {
     found: element("article", element("h3", `Account at height ${count(answer.height)}`), element("dl", facts(fields)), await recentPayments(account, answer.height)),
   };
@@ -120,12 +156,13 @@ byId("search").onsubmit = async (event) => {
   byId("results").replaceChildren("Searching…");
   // An account's id may begin or end with a space, but a pasted one more often has it by mistake.
   const accounts = [...new Set([text, text.trim()])].filter(Boolean);
-  const results = await Promise.all([asPayment(text.trim().toLowerCase()), ...accounts.map(asAccount), inIndex({ reference: text })]);
+  const results = await Promise.all([asPayment(text.trim().toLowerCase(), event), ...accounts.map(asAccount), inIndex({ reference: text })]);
   if (latest !== event) return;
   const found = results.flatMap((result) => result.found ?? []);
   const notes = [...new Set(results.map((result) => result.note))].map((note) => element("p.faint", note));
+  const heading = results.some((result) => result.hasFailed) ? "The node could not search for " : "Nothing to show for ";
   const units = element("p.faint", "Amounts are in each asset's smallest unit, such as cents.");
-  byId("results").replaceChildren(element("div", found.length ? [found, units] : [element("h3", "Nothing to show for ", verbatim(text)), notes]));
+  byId("results").replaceChildren(element("div", found.length ? [found, units] : [element("h3", heading, verbatim(text)), notes]));
 };
 
 byId("close-search").onclick = () => (byId("found").hidden = true);

@@ -29,6 +29,7 @@ const showRows = pagedTable("validators", "Filter by name, key or problem", [
   ["Has protocol", ({ newest_protocol }) => newest_protocol],
   ["Readiness", reports],
   ["Tried on", tried],
+  ["Carries, a second", ({ carries }) => carries && count(carries)],
   ["Staged steps", ({ staged_steps }) => staged_steps],
   ["Problem", problem],
 ], ({ name, identity, problem, reports }) => [name, identity, problem?.headline, ...reports.map((it) => it.obstacle)].join(" "));

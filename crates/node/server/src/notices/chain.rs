@@ -3,7 +3,7 @@
 use super::{Finding, Kind, words};
 use stepwise_types::{
     Phase, Progress,
-    api::{Flow, HeldCalls, PausedBy, Payments, RecentBlock, Stage, Status},
+    api::{Flow, HeldCalls, LimitedBy, PausedBy, Payments, RecentBlock, Stage, Status},
 };
 
 /// The blocks that show whether the sweep advances and the budget is kept.
@@ -154,6 +154,8 @@ impl Chain<'_> {
         let waits = now.wait_ms > Some((3 * self.status.block_time_ms + 1000).max(2 * usual_wait));
         let refused = now.refused_per_block.unwrap_or(0.0);
         let refused_percent = 100.0 * refused / (refused + now.accepted_per_block.unwrap_or(0.0)).max(1.0);
+        let sweep_takes_room = self.status.migration.limited_by != Some(LimitedBy::Ceiling)
+            && before.is_none_or(|before| now.calls_per_block < before.calls_per_block);
         let held_back = now.held_back.unwrap_or(0);
         (waits || refused_percent > 5.0).then(|| {
             let own =
@@ -163,7 +165,7 @@ impl Chain<'_> {
                     _ if self.status.held_calls.is_some() => "Calls that the operators suspend wait until `stepwise upgrade lift`.",
                     _ if self.status.node.slow_witness_ms().is_some() => "This validator's witness is slow. Mend that first.",
                     _ if self.status.migration.payments_limited_because.is_some() => "Give the validators' disks more reads a second. Each account is read once, so this eases as the sweep goes on.",
-                    Phase::Migrating => "Slow the sweep with `stepwise upgrade pace`, or stop it with `stepwise upgrade pause`.",
+                    Phase::Migrating if sweep_takes_room => "Slow the sweep with `stepwise upgrade pace`, or stop it with `stepwise upgrade pause`.",
                     _ if self.come_slowly() => "Blocks come too slowly, so validators are the cause. Ask each operator whether their node says \"Slow witness\" or \"Slow\".",
                     _ => "If all validators vote, members send more than blocks hold. The `pool` in `stepwise --json status` names the busiest.",
                 },

@@ -30,6 +30,8 @@ pub struct Budget {
     /// All the faults of the run, if somebody has listed them.
     pub faults: Option<Vec<Fault>>,
     pub aways: Vec<Away>,
+    /// The largest state that any node has shown, which bounds a download.
+    pub state_bytes: u64,
     /// By node and height, the waits for staging.
     pub recovery_ms: BTreeMap<(usize, Height), f64>,
     /// When each node gave no answer at all.
@@ -78,6 +80,7 @@ impl Budget {
                 Some(Spent { height, told_at: Duration::from_micros(at), work, wait })
             };
             let mut log = self.log_of(node, start, chain);
+            log.may_download(self.state_bytes);
             log.blocks.extend(blocks.iter().filter_map(spent));
             let verdict = timekeeper::judge(chain, &log);
             for breach in verdict.breaches {

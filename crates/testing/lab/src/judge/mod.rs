@@ -189,7 +189,8 @@ impl Judge {
             }
             Event::Down { node } => self.let_be_down(node, false),
             Event::Recovered { node, height, ms } => _ = self.budget.recovery_ms.insert((node, height), ms),
-            Event::Standing { asked, at, node, standing, is_troubled } => {
+            Event::Standing { asked, at, node, standing, is_troubled, disk_bytes } => {
+                self.budget.state_bytes = self.budget.state_bytes.max(disk_bytes);
                 self.budget.see(node, asked..at, standing, is_troubled)
             }
             Event::Faults(faults) => self.budget.faults.get_or_insert_default().extend(faults),

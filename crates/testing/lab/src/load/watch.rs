@@ -87,12 +87,13 @@ pub async fn watch_standing(session: Arc<Session>, node: usize) {
                 it.condition == Condition::Halted
                     || it.voters.is_some() && it.peers + 1 < quorum(it.validators)
             });
+        let disk_bytes = status.as_ref().map_or(0, |it| it.disk_bytes);
         let standing = status.map(|it| Standing {
             height: it.applied_height,
             serves: it.condition == Condition::Serving,
             votes: (it.voting || it.voters.is_some()).then_some(it.voting),
         });
-        session.recorder.add(Event::Standing { asked, at, node, standing, is_troubled });
+        session.recorder.add(Event::Standing { asked, at, node, standing, is_troubled, disk_bytes });
         sleep(rest).await;
     }
 }

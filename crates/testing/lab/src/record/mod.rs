@@ -89,7 +89,16 @@ pub enum Event {
     Opening { request: String, row: Value },
     /// A node's word on itself, or its silence, at some moment between `asked` and `at`. It is troubled if it is
     /// silent or slow to answer, has halted, or hears no quorum.
-    Standing { asked: Micros, at: Micros, node: usize, standing: Option<Standing>, is_troubled: bool },
+    Standing {
+        asked: Micros,
+        at: Micros,
+        node: usize,
+        standing: Option<Standing>,
+        is_troubled: bool,
+        /// The size of its state.
+        #[serde(default)]
+        disk_bytes: u64,
+    },
     /// Faults that were caused on purpose. A record with such a line lists them all.
     Faults(Vec<Fault>),
     /// A fault had this node stopped or behind, from the latest final block when it landed to the block that was

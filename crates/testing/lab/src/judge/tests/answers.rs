@@ -202,7 +202,7 @@ fn a_member_is_not_turned_away_before_its_removal() {
             run.extra.extend([
                 Event::Signed { due: 0, transaction: call.clone() },
                 Event::Submitted { at, node: 0, ids, answer },
-                Event::Standing { asked: at, at, node: 0, standing, is_troubled: false },
+                Event::Standing { asked: at, at, node: 0, standing, is_troubled: false, disk_bytes: 0 },
             ]);
         });
         report.problems.iter().any(|problem| problem.detail.contains("rejected the valid"))

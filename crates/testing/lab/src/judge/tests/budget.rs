@@ -111,6 +111,7 @@ fn returning(is_silent: bool, serves_meanwhile: bool, faults: Option<Vec<Fault>>
             node: 1,
             standing: Some(standing).filter(|_| !is_troubled),
             is_troubled,
+            disk_bytes: 0,
         }
     };
     let wait = Event::Recovered { node: 1, height: 3, ms: 1400.0 };
