@@ -67,6 +67,18 @@ The shortest queues keep their places beside the claims, and shares shrink with 
 
 One case of 0.8.0 still fails. With no calm block known, each member's share is a sixth of the limit, so one flood takes two thirds of a quarter, and busy members go without a 202 for 36 blocks. Shrinking the shares in proportion left it at 30 or 36, and cost five payments of an outage.
 
+## More than 24 faulty leaders
+
+A leader that is absent uses up none of a call's life, since no block is made. One that makes blocks without the call does. Leaders take turns in the order of their keys, so an operator can choose its place, and no odds protect a call.
+
+| Option | Verdict |
+|---|---|
+| Count all f leaders | It is exact. But from 145 validators on, no call with the usual life of 50 blocks would get a 202, where clients of 0.8.0 get one |
+| Shuffle the leaders | With a third of 1,000 faulty, about one run of 50 leaders in 100 still has more than 24 of them, by arithmetic. And it helps only if faults are chosen before the order |
+| Voters refuse a block that leaves out overdue claims | The only cure, since a refused block uses up no height. All must hold the same claims, or one liar stops the chain, so it needs a reliable broadcast in consensus. Not built |
+
+So it is a known issue. The call's status says `expired`, and a client with a payment id signs it again by itself.
+
 ## What it costs
 
 - A leader below the minimum machine can pass its fuse, and its budget, for claimed calls.

@@ -9,6 +9,7 @@ use crate::{
     limits::{MAX_BLOCK_CALLS, MAX_ENVELOPE_CALLS},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::fast::RandomState;
 use std::{
     collections::{HashMap, HashSet},
     io::{self, Read},
@@ -65,8 +66,8 @@ pub struct EnvelopeNumbers<'a> {
     /// The first call of each.
     firsts: Vec<&'a Transaction>,
     /// A shortcut, since the calls of an envelope nearly always share one copy of it.
-    by_address: HashMap<usize, usize>,
-    by_content: HashMap<Content<'a>, usize>,
+    by_address: HashMap<usize, usize, RandomState>,
+    by_content: HashMap<Content<'a>, usize, RandomState>,
 }
 
 type Content<'a> = ((&'a crate::envelope::Head, &'a crate::Hash), &'a PublicKey, &'a Signature);

@@ -95,7 +95,20 @@ impl Copies {
     }
 
     pub fn take(&mut self, id: &Hash) -> Option<Entry> {
-        let (peer, entry) = self.entries.remove(&self.numbers.remove(id)?)?;
+        self.numbers.remove(id).and_then(|number| self.take_unlisted(number))
+    }
+
+    /// Drops those of these that are here, in the order in which they came.
+    pub fn take_all(&mut self, ids: impl Iterator<Item = Hash>) {
+        if !self.entries.is_empty() {
+            let mut numbers = Vec::from_iter(ids.filter_map(|id| self.numbers.remove(&id)));
+            numbers.sort_unstable();
+            numbers.into_iter().for_each(|number| drop(self.take_unlisted(number)));
+        }
+    }
+
+    fn take_unlisted(&mut self, number: u64) -> Option<Entry> {
+        let (peer, entry) = self.entries.remove(&number)?;
         self.face -= entry.face;
         let bytes = entry.bytes + self.pinned.remove(&entry);
         self.bytes -= bytes;

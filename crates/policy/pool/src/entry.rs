@@ -1,6 +1,6 @@
 //! One waiting transaction.
 
-use crate::{members::Seat, sleep::Wait};
+use crate::{envelopes::Enclosed, members::Seat, sleep::Wait};
 use std::sync::Arc;
 use stepwise_engine::{Checked, weight};
 use stepwise_types::{Height, PublicKey, Signature, Transaction, limits::PROMISED_EXPIRY};
@@ -56,6 +56,7 @@ impl Label {
 
 pub struct Entry {
     pub checked: Arc<Checked>,
+    pub enclosed: Option<Enclosed>,
     /// The signatures that clients have sent under other keys of its member.
     pub spares: Vec<(PublicKey, Signature)>,
     /// The peers that want it to run in their reserved places, each with when it came there.
@@ -84,6 +85,7 @@ pub struct Entry {
 impl Entry {
     pub fn new(checked: Arc<Checked>, number: u64, member: Seat, arrival: Arrival, ready_at: Height) -> Self {
         Self {
+            enclosed: Enclosed::of(&checked),
             spares: Vec::new(),
             claimants: Vec::new(),
             number,

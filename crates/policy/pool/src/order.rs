@@ -109,10 +109,11 @@ impl Queue {
         can_run: CanRun<'_>,
     ) -> Vec<Charged<'a>> {
         let entries = entries.filter(|it| it.is_awake() && can_run(&it.checked));
-        let mut calls = Vec::from_iter(entries.map(|it| (it, self.members[it.member].charge(it.face))));
+        let mut calls =
+            Vec::from_iter(entries.map(|it| (it.age(), (it, self.members[it.member].charge(it.face)))));
         // Each node's calls are nearly in this order already, which a stable sort makes use of.
-        calls.sort_by_key(|(entry, _)| entry.age());
-        calls
+        calls.sort_by(|a, b| a.0.cmp(&b.0));
+        calls.into_iter().map(|(_, call)| call).collect()
     }
 
     /// The order of calls that may not all fit, after the number that is owed.

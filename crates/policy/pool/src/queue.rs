@@ -128,16 +128,17 @@ impl Queue {
     ) -> Vec<Arc<Checked>> {
         let (mut ran, mut carried) = (Vec::new(), 0);
         self.members.all.iter_mut().for_each(|member| member.carried = 0);
-        for Receipt { id, .. } in receipts {
-            if let Some(entry) = self.take(id) {
-                let member = &mut self.members[entry.member];
-                let charge = member.charge(entry.face);
-                (carried, member.carried) = (carried + charge, member.carried + charge);
-                ran.push(entry.checked);
-            } else {
-                self.copies.take(id);
-            }
+        // They leave in the order in which they came, and so in about the order of their memory.
+        let mut numbers = Vec::from_iter(receipts.iter().filter_map(|it| self.numbers.remove(&it.id)));
+        numbers.sort_unstable();
+        for number in numbers {
+            let entry = self.take_unlisted(number);
+            let member = &mut self.members[entry.member];
+            let charge = member.charge(entry.face);
+            (carried, member.carried) = (carried + charge, member.carried + charge);
+            ran.push(entry.checked);
         }
+        self.copies.take_all(receipts.iter().map(|it| it.id));
         ran.extend(self.remove(height, barred));
         self.was_full = self.size.is_full(volume.weight());
         let is_calm = !self.was_full && !self.is_backlogged;
@@ -271,9 +272,14 @@ impl Queue {
     }
 
     pub(crate) fn take(&mut self, id: &Hash) -> Option<Entry> {
-        let entry = self.entries.remove(&self.numbers.remove(id)?).expect("each number has its entry");
+        self.numbers.remove(id).map(|number| self.take_unlisted(number))
+    }
+
+    /// The same for one whose id has just left the index.
+    fn take_unlisted(&mut self, number: u64) -> Entry {
+        let entry = self.entries.remove(&number).expect("each number has its entry");
         self.count_in(&entry, Pinned::remove, |sum, part| *sum -= part);
-        Some(entry)
+        entry
     }
 
     /// Changes a client's entry.

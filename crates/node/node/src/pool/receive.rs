@@ -39,6 +39,7 @@ impl Owner {
             !head.state.has_run(&id, transaction) && queue.wants_copy(peer, *label, &id, &transaction.signer)
         });
         let (origins, transactions): (Vec<Origin>, Vec<Transaction>) = batch.into_iter().unzip();
+        let is_checked = head.state.header() == finalized.header();
         let check = || aside(transactions.len(), || head.state.admit_forwarded(transactions));
         let Ok(checked) = contain(check) else { return };
         let Ok(waits) =
@@ -48,7 +49,7 @@ impl Owner {
         };
         for ((peer, label), checked) in origins.into_iter().zip(checked) {
             match checked {
-                Ok(checked) if can_follow(&checked, finalized) => {
+                Ok(checked) if is_checked || can_follow(&checked, finalized) => {
                     queue.insert_copy(peer, label, Arc::new(checked))
                 }
                 Ok(_) => {}

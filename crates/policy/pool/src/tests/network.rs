@@ -386,6 +386,20 @@ fn nothing_accepted_expires_while_all_are_flooded_and_f_leaders_in_a_row_take_no
     }
 }
 
+/// A third of 160 leaders outlast any usual life.
+#[test]
+#[should_panic(expected = "known issue: accepted calls expired")]
+fn known_issue_nothing_accepted_expires_while_a_third_of_160_leaders_take_nothing() {
+    let mut network = Network::new(160);
+    network.send_usual(1);
+    network.is_faulty = true;
+    (0..(160 - 1) / 3).for_each(|_| _ = network.block(100));
+    assert!(
+        network.open.values().all(|(.., is_accepted)| !is_accepted),
+        "known issue: accepted calls expired"
+    );
+}
+
 /// In the first block a node cannot know that it is the only one.
 #[test]
 fn ordinary_traffic_that_all_goes_to_one_node_is_accepted_and_runs_at_once() {
