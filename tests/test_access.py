@@ -117,6 +117,23 @@ def test_a_member_acts_only_in_its_own_name_and_copies_no_ledger(net):
     net.run_as("operator", *save)
 
 
+def test_a_payment_id_is_its_members_alone(net):
+    key = Key.load(net.folder / "net/keys/1.key")
+    (paid,) = net.client("rival").pay(key, [calls.open_account("named")], "invoice-1")
+    path = f"/v1/payment-ids/invoice-1?min_height={paid.outcome.height}&wait=0"
+    assert net.ask("rival", path).json()["record"]["calls"][0]["id"] == paid.id
+    assert net.ask("bank", path).json()["record"] is None
+    assert net.ask("bank", f"{path}&member={net.rival}").status == 403
+    probe = {
+        "signer": net.rival,
+        "expires": paid.outcome.height + 50,
+        "payment_id": "invoice-1",
+        "call": "{}",
+    }
+    assert [net.ask(who, "/v1/check", probe).status for who in ["bank", "rival"]] == [403, 409]
+    assert net.ask("bank", f"/v1/transactions/{paid.id}").json()["status"] == "unknown"
+
+
 def test_a_member_sees_the_outcome_of_a_payment_that_it_sent_elsewhere(net):
     sent = net.run("tx", "send", '{"open": {"account": "elsewhere"}}', "--key=net/keys/0.key")
     assert net.run_as("bank", "tx", "status", sent["id"], "--wait=60s") == sent

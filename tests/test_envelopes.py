@@ -10,7 +10,7 @@ import urllib.request
 
 import pytest
 from harness import HANG_SECONDS, PROGRAM, ROOT, attempt, eventually, fetch, follower, frozen, running
-from stepwise_client import Client, Failed, Key, Refused, Succeeded, calls, read_payments
+from stepwise_client import Client, Failed, Key, Refused, Succeeded, Unknown, calls, read_payments
 
 
 class Bank:
@@ -86,6 +86,27 @@ def test_of_rivals_under_one_id_each_call_runs_once_or_fails(shared_devnet):
     assert len(winners) == 1 and all(end[0]["error"] in (None, "payment-id-reused") for end in ends)
     ((height, malformed),) = winners
     assert malformed == "failed" and bank.received(height + 1) in (1, 10)
+
+
+def test_a_suspended_call_says_why_it_waits_and_holds_back_no_other(shared_devnet):
+    bank = Bank(shared_devnet, "waiting")
+    shared_devnet.run("upgrade", "suspend", "--kind=transfer", "--key=net/operators")
+    try:
+        texts = [calls.transfer(bank.account, "waiting", 1), calls.open_account("beside")]
+        first, _ = bank.client.pay(bank.key, texts, "mixed", timeout=3)
+        assert isinstance(first.outcome, Unknown)
+        eventually("the other call", lambda: (bank.client.paid(bank.key.member, "mixed") or [None] * 2)[1])
+        body = bank.key.sign_envelope(
+            texts, bank.client.chain_id, bank.client.height + 90, bytes(16), "mixed"
+        )
+        assert fetch(f"{shared_devnet.apis[0]}/v1/transactions", body.encode()) is None
+        asked = json.loads(fetch(f"{shared_devnet.apis[0]}/v1/outcome?call=0", body.encode()))
+        status = json.loads(fetch(f"{shared_devnet.apis[0]}/v1/transactions/{asked['id']}"))
+        assert (status["status"], status["reason"]) == ("pending", "held")
+    finally:
+        shared_devnet.run("upgrade", "lift", "--kind=transfer", "--key=net/operators")
+    assert all(isinstance(it.outcome, Succeeded) for it in bank.client.pay(bank.key, texts, "mixed"))
+    assert bank.received(bank.client.height + 3) == 1
 
 
 def test_a_follower_passes_an_envelope_on(shared_devnet):

@@ -33,10 +33,6 @@ def read_payments(
     text = data.decode(
         "utf-16" if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else "utf-8-sig"
     )
-    if expect_total is None and not text.endswith(("\n", "\r", '"')):
-        raise ValueError(
-            "the file stops with no line ending, so it may be cut short; end it, or give expect_total"
-        )
     renamed = {name.lower(): field for field, name in (columns or {}).items()}
     renamed |= {name.lower(): "" for name in ignore}
     calls, total = [], 0
@@ -47,6 +43,13 @@ def read_payments(
             raise ValueError(f"line {line}: {error}") from None
         total += int(fields["amount"])
         calls.append(json.dumps({"transfer": fields}, ensure_ascii=False, separators=(",", ":")))
+    if calls and expect_total is None and not text.endswith(("\n", "\r", '"')):
+        last, cell = list(row.items())[-1]
+        is_whole = last == "amount" and re.search(rf"[.,]\d{{{decimals}}}$", cell)
+        if last in (*NEEDED, "currency") and text.endswith(cell) and not is_whole:
+            raise ValueError(
+                f"line {line} has no line ending, so it may be cut short; end it, or give expect_total"
+            )
     if expect_total not in (None, total):
         raise ValueError(f"the file's total is {total}, not {expect_total}")
     return calls

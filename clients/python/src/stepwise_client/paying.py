@@ -62,8 +62,8 @@ def read_record(nodes: Nodes, member: str, payment_id: str, height: int, deadlin
         raise ValueError(f"a payment id has 1 to {MAX_PAYMENT_ID_BYTES} bytes, and is not one or two dots")
 
     def parse(body: Json) -> tuple[Record | None]:
-        if (body["member"], body["payment_id"]) != (member, payment_id) or body["height"] < height:
-            raise ValueError("it shows another payment id, or an earlier block")
+        if body["member"] != member or body["height"] < height:
+            raise ValueError("it shows another member, or an earlier block")
         return (Record.parse(body),)
 
     request = Request(

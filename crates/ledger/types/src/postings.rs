@@ -126,7 +126,9 @@ impl BorshDeserialize for CallPostings {
 
 /// The postings of all calls of a block. They are empty before protocol 4.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Postings(#[serde(with = "hex")] pub Vec<u8>);
+pub struct Postings(
+    #[serde(serialize_with = "crate::api::in_hex", deserialize_with = "hex::deserialize")] pub Vec<u8>,
+);
 
 /// One call, as [`Postings`] have it.
 #[derive(Clone, Debug)]

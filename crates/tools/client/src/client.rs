@@ -221,8 +221,8 @@ impl Client {
         let path = format!("/v1/payment-ids/{}", utf8_percent_encode(id, NON_ALPHANUMERIC));
         let shown: PaymentStatus =
             self.json(self.get(&format!("{path}?member={member}&min_height={min_height}"))).await?;
-        if (&shown.member, shown.payment_id.as_str()) != (member, id) || shown.height < min_height {
-            return Err(self.unexpected("it shows another payment id, or an earlier block".to_owned()));
+        if shown.member != *member || shown.height < min_height {
+            return Err(self.unexpected("it shows another member, or an earlier block".to_owned()));
         }
         Ok(shown)
     }

@@ -108,7 +108,7 @@ pub enum WaitReason {
     Backlog,
     /// Its turn, with no reserved place.
     Queued,
-    /// The end of the operators' hold.
+    /// The end of a suspension by the operators.
     Held,
     /// The conversion of a large account.
     Converting,
@@ -125,7 +125,7 @@ impl std::fmt::Display for WaitReason {
             Self::NextBlock => "it waits for the next block",
             Self::Backlog => "blocks are full, and it has a reserved place",
             Self::Queued => "it waits for its member's turn, with no reserved place",
-            Self::Held => "the operators hold such calls",
+            Self::Held => "the operators have suspended such calls",
             Self::Converting => "it needs a large account that is being converted",
             Self::Parked => "it needs an item that awaits a repair",
             Self::Other => "it waits",
@@ -215,8 +215,8 @@ pub struct ProvenAnswer {
     pub handovers: Vec<u8>,
 }
 
-/// The usual encoder would take most of a proof's time.
-fn in_hex<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+/// The usual encoder would take most of the time of a proof, or of a block's postings.
+pub(crate) fn in_hex<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_str(&const_hex::encode(bytes))
 }
 

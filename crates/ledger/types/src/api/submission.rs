@@ -137,8 +137,6 @@ pub struct PaymentStatus {
     pub height: Height,
     /// Whose id it is.
     pub member: PublicKey,
-    /// The id.
-    pub payment_id: String,
     /// Null if no call has run under it, or its time is up.
     pub record: Option<PaymentRecord>,
 }

@@ -6,7 +6,11 @@ use crate::{
     extract::{Parameters, Segment, Wait, malformed},
     refusal::Refusal,
 };
-use axum::{Extension, Json, extract::State};
+use axum::{
+    Extension, Json,
+    extract::State,
+    response::{IntoResponse, Response},
+};
 use serde::Deserialize;
 use stepwise_engine::Fault;
 use stepwise_types::{
@@ -40,7 +44,7 @@ pub async fn payment_id(
     Extension(viewer): Extension<Viewer>,
     Segment(payment_id): Segment<String>,
     Parameters(Asked { member, wait, min_height }): Parameters<Asked>,
-) -> Result<Json<PaymentStatus>, Refusal> {
+) -> Result<Response, Refusal> {
     let member = member.or(viewer.member()).ok_or_else(|| malformed("name the id's member, as ?member="))?;
     viewer.acts_for(&member)?;
     if payment_id.len() > MAX_PAYMENT_ID_BYTES {
@@ -51,11 +55,16 @@ pub async fn payment_id(
     loop {
         let (state, id) = (app.node.serving()?, payment_id.clone());
         let height = state.height();
-        let record = app.queries.read(&app.node, move || record_in(&state, &member, &id)).await?;
-        let is_whole = record.as_ref().is_some_and(|it| it.calls.iter().all(Option::is_some));
+        // A file's sender asks for hundreds of long answers at once, and writing them would stall this thread's other clients.
+        let read = move || {
+            let record = record_in(&state, &member, &id)?;
+            let is_whole = record.as_ref().is_some_and(|it| it.calls.iter().all(Option::is_some));
+            Ok::<_, Fault>((is_whole, Json(PaymentStatus { height, member, record }).into_response()))
+        };
+        let (is_whole, answer) = app.queries.read(&app.node, read).await?;
         let has_next = || Ok::<_, Refusal>((app.node.serving()?.height() > height).then_some(()));
         if is_whole || app.until(deadline, has_next).await?.is_none() {
-            return Ok(Json(PaymentStatus { height, member, payment_id, record }));
+            return Ok(answer);
         }
     }
 }

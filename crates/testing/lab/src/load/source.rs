@@ -46,7 +46,10 @@ pub async fn body(client: &Client, height: Height) -> Result<Body> {
             }
             _ => break,
         }
-        if let Ok(body) = borsh::from_slice::<Body>(&bytes) {
+        // A large block would hold up the requests that are due meanwhile.
+        let body;
+        (body, bytes) = crate::blocking(move || Ok((borsh::from_slice::<Body>(&bytes), bytes))).await?;
+        if let Ok(body) = body {
             return Ok(body);
         }
     }

@@ -234,8 +234,10 @@ async fn record_block(
         if !accounts.is_empty() {
             session.recorder.add(Event::Corrected { height, accounts });
         }
-        foreign = body.transactions;
-        foreign.retain(|transaction| strangers.contains(&transaction.id(&session.chain_id)));
+        let (calls, chain_id) = (body.transactions.into_iter(), session.chain_id);
+        foreign =
+            crate::blocking(move || Ok(calls.filter(|it| strangers.contains(&it.id(&chain_id))).collect()))
+                .await?;
     }
     // The run may end as soon as nothing is open, and must then wait for this block.
     session.named.fetch_max(height, Relaxed);

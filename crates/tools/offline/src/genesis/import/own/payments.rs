@@ -144,8 +144,8 @@ fn transfer(
     options: &PaymentOptions,
     total: &mut u128,
 ) -> Result<Option<String>, String> {
-    let Some(cells) = sheet.cells((&line.text, !line.ending.is_empty()), options.expect_total.is_some())?
-    else {
+    let is_whole = !line.ending.is_empty() || !may_be_cut(sheet, &line.text, options);
+    let Some(cells) = sheet.cells((&line.text, is_whole), options.expect_total.is_some())? else {
         return Ok(None);
     };
     let filled = sheet.fields.iter().zip(&cells).filter(|(_, cell)| !cell.text.trim().is_empty());
@@ -182,6 +182,17 @@ fn transfer(
         fields.push(format!("{}:{}", Value::from(field), Value::from(value)));
     }
     Ok(Some(format!("{{\"transfer\":{{{}}}}}", fields.join(","))))
+}
+
+/// Many programs leave out the last line ending. That is in doubt only if the line could end inside an account or an amount.
+fn may_be_cut(sheet: &Sheet, line: &str, options: &PaymentOptions) -> bool {
+    let last = line.rsplit(sheet.delimiter.0).next().unwrap_or_default();
+    let decimals = last.rsplit_once(if options.decimal_comma { ',' } else { '.' }).map(|(_, it)| it.len());
+    match sheet.fields.last().and_then(Option::as_deref) {
+        Some("amount") => decimals.is_none() || decimals != options.decimals.map(usize::from),
+        Some("from" | "to" | "currency") => true,
+        _ => false,
+    }
 }
 
 /// An account or a reference. One that another program seems to have changed could name the wrong payee or invoice.
@@ -247,6 +258,7 @@ mod tests {
             let error = read(&format!("from,to,amount\na,b,1\n{row}"), false, "").unwrap_err();
             assert!(error.starts_with("line 3") && error.contains(cause), "{error}");
         }
+        assert_eq!(read("from,to,amount\na,b,5.00", false, "").unwrap().total, Some(500));
         assert!(read("{}\n{\"open\": ", false, "").unwrap_err().starts_with("line 2"));
         assert!(read("from,to,amount\n", false, "").unwrap_err().contains("no payments"));
     }
