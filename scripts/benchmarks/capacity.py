@@ -42,13 +42,16 @@ class Capacity(Network):
             shutil.rmtree(self.folder / "old")
 
     def write_salaries(self) -> None:
-        """Has the richest of the first accounts pay a cent to each of them."""
+        """Has a rich account pay a cent to each of the first ones.
+
+        The richest is passed over. Its member sends 4% of the standard traffic, which waits behind its own file.
+        """
         export = self.spawn([self.binary, "export", "--snapshot", "genesis"], self.client_cores)
         assert export.stdout
         accounts = (json.loads(line) for line in export.stdout if b'"owner"' in line)
         rows = list(itertools.islice(accounts, self.salaries))
         export.kill()
-        payer = max(rows, key=lambda row: int(row["balance"]))["account"]
+        payer = sorted(rows, key=lambda row: int(row["balance"]))[-2]["account"]
         lines = (f"{payer},{row['account']},0.01\n" for row in rows)
         (self.folder / "salaries.csv").write_text("from,to,amount\n" + "".join(lines))
 
