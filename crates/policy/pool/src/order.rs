@@ -112,7 +112,7 @@ impl Queue {
         let mut calls =
             Vec::from_iter(entries.map(|it| (it.age(), (it, self.members[it.member].charge(it.face)))));
         // Each node's calls are nearly in this order already, which a stable sort makes use of.
-        calls.sort_by(|a, b| a.0.cmp(&b.0));
+        calls.sort_by_key(|(age, _)| *age);
         calls.into_iter().map(|(_, call)| call).collect()
     }
 
