@@ -11,6 +11,7 @@ from harness import HANG_SECONDS
 from mock_chain import CHAIN_ID, LOST, SILENT, problem
 from mock_client import KEY, QUERY, connect, mock_nodes, payment
 from stepwise_client import Client, Refused, Succeeded, Unavailable
+from stepwise_client.exchange import exchange
 
 nodes = pytest.fixture(mock_nodes, name="nodes")
 
@@ -195,3 +196,13 @@ def test_a_silent_node_is_asked_last_from_then_on(nodes):
     client = connect(nodes, patience=1)
     assert client.account("ann").value and client.account("ann").value
     assert len(nodes[0].asked(QUERY)) == 1
+
+
+def test_answers_that_outlast_the_patience_count_if_they_keep_arriving(nodes, monkeypatch):
+    def slowly(http, url, *rest):
+        reply = exchange(http, url, *rest)
+        time.sleep(1.5 if QUERY in url else 0)
+        return reply
+
+    monkeypatch.setattr("stepwise_client.nodes.exchange", slowly)
+    assert connect(nodes, patience=1, timeout=HANG_SECONDS).account("ann").value

@@ -9,7 +9,6 @@ import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
-from functools import partial
 from typing import Generic
 from urllib.parse import urlencode
 
@@ -128,7 +127,8 @@ class _Node:
     rests_until: float = 0
     trouble: str = "not asked"
     out_until: float = 0
-    overdue: Future[Reply] | None = None
+    # The request that it was too slow for, with that request's deadline, and the answer to come.
+    overdue: tuple[tuple[Request, float], Future[tuple[str, Reply]]] | None = None
 
 
 class Nodes:
@@ -541,16 +541,18 @@ class Nodes:
         headers |= {} if request.at is None else {AT_HEADER: str(request.at)}
         url = node.url + request.path + ("?" + urlencode(parameters) if parameters else "")
         timeout = min(wait + self._patience, left)
+
+        def work() -> tuple[str, Reply]:
+            return shown, exchange(self._http, url, request.body, headers, timeout)
+
         try:
-            answer = self._in_time(
-                node, partial(exchange, self._http, url, request.body, headers, timeout), timeout
-            )
+            asked_with, answer = self._in_time(node, (request, deadline), work, timeout)
         except urllib3.exceptions.HTTPError as error:
             raise _Setback(str(error)) from error
         named = answer.headers.get("Stepwise-Chain")
         if named == self._chain_id and (given := answer.headers.get(SEEN_HEADER)):
             with self._lock:
-                self._checkpoints.note(node, shown, given)
+                self._checkpoints.note(node, asked_with, given)
         if answer.status in (200, 202, 204):
             return None if answer.status == 204 else json.loads(answer.data), named
         problem = _problem(answer)
@@ -559,16 +561,25 @@ class Nodes:
             self._confirm_chain(node, named, deadline)
         raise problem
 
-    def _in_time(self, node: _Node, work: Callable[[], Reply], timeout: float) -> Reply:
-        """One of several nodes must not hold the others up by sending its answer a byte at a time."""
+    def _in_time(
+        self, node: _Node, asked: tuple[Request, float], work: Callable[[], tuple[str, Reply]], timeout: float
+    ) -> tuple[str, Reply]:
+        """One of several nodes must not hold the others up by sending its answer a byte at a time.
+
+        The link may be what is slow, so that answer counts if the same call asks again.
+        """
         if len(self._nodes) == 1:
             return work()
-        if not node.overdue or node.overdue.done():
+        late = node.overdue
+        if not late or late[1].done():
+            node.overdue = None
+            if late and late[0] == asked and not late[1].exception():
+                return late[1].result()
             reply = in_background(work)
             try:
                 return reply.result(timeout)
             except TimeoutError:
-                node.overdue = reply
+                node.overdue = asked, reply
         raise _Setback("its answer did not end in time")
 
 
