@@ -208,6 +208,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [overruns-in-the-seeds-of-0.8.0.md](decisions/overruns-in-the-seeds-of-0.8.0.md) | Overruns, short blocks and late returns in the seeds of 0.8.0 |
 | [release-0.8.0.md](decisions/release-0.8.0.md) | The checks before 0.8.0's release |
 | [fourth-outside-tests.md](decisions/fourth-outside-tests.md) | What outside tests of commit f3edb2fa covered |
+| [outside-test-of-envelopes.md](decisions/outside-test-of-envelopes.md) | Attempts to make a payment in an envelope run twice, vanish or leak |
 | [seeds-that-might-be-unsafe.md](decisions/seeds-that-might-be-unsafe.md) | Six seeds that might have been failures of safety |
 | [trial-of-upgrades-and-owners.md](decisions/trial-of-upgrades-and-owners.md) | A test of the trial and of the check on owners |
 | [trial-of-the-raise-and-reads.md](decisions/trial-of-the-raise-and-reads.md) | A trial of the raise, payments' identity and agreed reads |
