@@ -22,7 +22,7 @@ use rayon::prelude::*;
 use scan::{Lane, Step};
 use shadow::Shadow;
 use std::time::Duration;
-use stepwise_engine::{Fault, State};
+use stepwise_engine::{Fault, State, Tried};
 use stepwise_inspect::UNCHECKED_RETURN;
 use stepwise_types::{Block, api::TrialCoverage, postings::Postings};
 
@@ -66,6 +66,12 @@ impl Trial {
     pub fn coverage(&self) -> TrialCoverage {
         let items = self.log.coverage.items + self.lanes.iter().map(Lane::unfinished_items).sum::<u64>();
         TrialCoverage { items, ..self.log.coverage }
+    }
+
+    /// The accounts that the full trial has passed, unless it is complete.
+    pub fn tried(&self) -> Option<Vec<Tried>> {
+        let lanes = self.log.cursors.iter().enumerate().map(|(lane, cursor)| scan::tried(lane, *cursor));
+        (!self.log.coverage.complete).then(|| lanes.collect())
     }
 
     /// Tries some more items of the `latest` state, on the threads of the current pool. One of those meanwhile

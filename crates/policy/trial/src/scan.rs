@@ -9,7 +9,7 @@ use crate::{
     notice,
 };
 use bytes::Bytes;
-use stepwise_engine::{AccountRun, Fault, item::Item};
+use stepwise_engine::{AccountRun, Fault, Tried, item::Item};
 use stepwise_state::{Range, Tree};
 use stepwise_types::api::TrialFinding;
 
@@ -41,6 +41,12 @@ fn lane_of(key: &[u8]) -> usize {
 /// The first key of the next lane.
 fn end_of(lane: usize) -> Cursor {
     first_cursors().get(lane + 1).copied().flatten()
+}
+
+/// What a lane has passed, if this is its cursor.
+pub fn tried(lane: usize, cursor: Cursor) -> Tried {
+    let start = first_cursors()[lane].filter(|_| lane > 0);
+    Tried { from: start.map(Vec::from).unwrap_or_default(), until: cursor.or(end_of(lane)).map(Vec::from) }
 }
 
 /// The next key of the same lane.

@@ -150,7 +150,7 @@ impl Unsynced {
     }
 
     /// Gives the unused segments that no durable manifest names, and that nothing holds.
-    fn take_removable(&mut self) -> Vec<u32> {
+    pub fn take_removable(&mut self) -> Vec<u32> {
         let held = self.held();
         let named = self.saved.iter().map(|(_, named)| named).chain(held.iter().map(Arc::as_ref));
         let is_free = |number: &u32, _: &mut u32| named.clone().all(|named| !named.contains(number));
@@ -249,7 +249,7 @@ impl Store {
         self.remove_segments(removable)
     }
 
-    fn remove_segments(&self, numbers: Vec<u32>) -> Result<()> {
+    pub(super) fn remove_segments(&self, numbers: Vec<u32>) -> Result<()> {
         numbers
             .into_iter()
             .try_for_each(|number| remove_if_present(&*self.shared.disk, &segment::file_name(number)))

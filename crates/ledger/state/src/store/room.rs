@@ -23,6 +23,9 @@ impl Store {
     /// Cleans the emptiest segments of the latest commit, until room is no longer short or little is left to gain.
     /// Older trees must be dropped first, since they keep their files.
     pub(crate) fn make_room(&self) -> Result<()> {
+        if self.is_short_of_room()? {
+            self.forget_saved()?;
+        }
         while self.is_short_of_room()? {
             let before = self.free_bytes()?;
             let leaving = self.emptiest(before / 4 * 3, |number| !self.is_linked(number));

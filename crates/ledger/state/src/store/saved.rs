@@ -165,10 +165,7 @@ impl Store {
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         disk.replace(SAVED_NAME, &bytes)?;
         let (sizes, excerpts) = (index.sizes(), excerpts.into_iter().map(Some).collect());
-        let _earlier = std::mem::replace(
-            &mut *self.shared.saved.lock(),
-            Saved { excerpts, note: index.note.into(), sizes },
-        );
+        self.replace_saved(Saved { excerpts, note: index.note.into(), sizes })?;
         Ok(bytes.len() as u64)
     }
 
@@ -178,11 +175,28 @@ impl Store {
         spooled + self.held_bytes()
     }
 
-    /// Lets go of what was saved. The next commit removes the segments that nothing else holds.
+    /// Lets go of what was saved. The next commit removes the spooled segments that nothing else holds.
     pub fn forget_saved(&self) -> Result<()> {
-        let earlier = std::mem::take(&mut *self.shared.saved.lock());
-        if !earlier.note.is_empty() {
+        if !self.shared.saved.lock().note.is_empty() {
             remove(&*self.shared.disk, SAVED_NAME)?;
+        }
+        self.replace_saved(Saved::default())
+    }
+
+    /// The earlier bases may have held a whole ledger, and no commit should have to remove that.
+    fn replace_saved(&self, saved: Saved) -> Result<()> {
+        let earlier = std::mem::replace(&mut *self.shared.saved.lock(), saved);
+        drop(earlier);
+        let removable = self.shared.unsynced.lock().take_removable();
+        self.remove_segments(removable)
+    }
+
+    /// Frees the room of what is saved in a folder whose store is not open.
+    pub fn discard_saved(disk: Arc<dyn Disk>) -> Result<()> {
+        if disk.open_read_only(SAVED_NAME).is_ok() {
+            let lock = disk.lock()?;
+            disk.remove(SAVED_NAME)?;
+            Self::recover(disk, lock)?;
         }
         Ok(())
     }

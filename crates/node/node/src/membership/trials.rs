@@ -94,7 +94,11 @@ impl Trials {
     pub async fn run(&self) -> Infallible {
         let (mut trial, mut stored_at) = (None, 0);
         loop {
-            let Some(height) = self.work(&mut trial).await else {
+            let worked_at = self.work(&mut trial).await;
+            if let Some(stager) = self.jobs.producer(|producer| producer.stager()) {
+                stager.follow_trial(trial.as_ref().and_then(Trial::tried));
+            }
+            let Some(height) = worked_at else {
                 self.bell.notified().await;
                 continue;
             };

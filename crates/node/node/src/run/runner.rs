@@ -17,6 +17,7 @@ use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 use stepwise_chain::{Data, Differences, Error, Peers, Result};
 use stepwise_engine::State;
 use stepwise_lifecycle::Halt;
+use stepwise_state::Store;
 
 /// The most keys that are recorded of a disagreement.
 const LISTED_DIFFERENCES: usize = 1000;
@@ -143,6 +144,12 @@ impl Runner {
 
     /// Stays halted while the disk is full.
     pub async fn wait_for_room(&self) {
+        if self.env.free_bytes() < MIN_FREE_BYTES
+            && let Err(error) =
+                self.env.on_disk(|storage| Store::discard_saved(storage.disks.state.clone())).await
+        {
+            tracing::warn!(%error, "could not free the room of staged work");
+        }
         if self.env.free_bytes() >= MIN_FREE_BYTES {
             return;
         }

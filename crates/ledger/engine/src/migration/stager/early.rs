@@ -1,8 +1,10 @@
-//! Staging before H: which upgrades get it, and how much of the disk it keeps.
+//! Staging before H: which upgrades get it, when, and how much of the disk it keeps.
 
 use super::{table::Table, work::RESERVE_BYTES};
-use crate::{Fault, Migration, State, System, Unfolded, room_to_migrate};
-use stepwise_state::{Range, Store};
+use crate::{
+    Cursor, Fault, Migration, State, System, Unfolded, Unit, migration::unit::Units, room_to_migrate,
+};
+use stepwise_state::{Range, Store, Tree};
 use stepwise_types::{governance::Mode, limits::MAX_PARKED};
 use stepwise_vm::limits::NATIVE_STACK_BYTES;
 
@@ -11,6 +13,19 @@ const FILLED_EIGHTHS: u64 = 7;
 
 /// Once bases hold this part of what is staged, all stretches are brought level.
 const HELD_PART: u64 = 4;
+
+/// It starts on a lane of the trial that is ahead by as many bytes as so many steps weigh, about 500 MB. It stays with it down to a quarter of that. The kernel still has
+/// those pages, so a large ledger is read once. With a smaller one it waits, and leaves the trial all cores.
+const TRAILING_STEPS: u64 = 16;
+
+/// The accounts that an unfinished trial has passed in one of its lanes.
+#[derive(Clone, Debug)]
+pub struct Tried {
+    /// The lowest key.
+    pub from: Vec<u8>,
+    /// The first key that it has not passed, if there is one.
+    pub until: Option<Vec<u8>>,
+}
 
 /// The disk that staged work has before H, and what it takes.
 pub(super) struct Room {
@@ -81,6 +96,37 @@ impl Room {
 }
 
 impl Table {
+    /// The gap behind the trial that is due, if any is. It prefers the one at which it has `begun`.
+    pub(super) fn gap_behind(
+        &self,
+        lanes: &[Tried],
+        tree: &Tree,
+        units: Units<'_>,
+        begun: Option<&[u8]>,
+    ) -> Result<Option<Cursor>, Fault> {
+        let (unit, trailing) = (units.unit(), TRAILING_STEPS * units.step_weight);
+        let passes: &[_] = match unit {
+            Unit::Item => &[&[Range::Headers][..], &[Range::Entries]],
+            Unit::Account => &[&[Range::Headers, Range::Entries][..]],
+        };
+        let mut due = Vec::new();
+        for (Tried { from, until }, ranges) in
+            lanes.iter().flat_map(|lane| passes.iter().map(move |it| (lane, it)))
+        {
+            let staged = self.stretches_from(ranges[0], from).last();
+            let Some(gap) = staged.map_or(Some(from), |last| last.until.as_ref()) else { continue };
+            let bytes_from = |key: &Vec<u8>| -> Result<u64, Fault> {
+                ranges.iter().map(|range| Ok(tree.totals_from(*range, key)?.bytes)).sum()
+            };
+            let behind = bytes_from(gap)?.saturating_sub(until.as_ref().map_or(Ok(0), bytes_from)?);
+            let is_begun = begun == Some(gap);
+            if behind >= if is_begun { trailing / 4 } else { trailing } {
+                due.push(((is_begun, behind), unit.cursor_after(ranges[0], Some(gap.clone()))));
+            }
+        }
+        Ok(due.into_iter().max_by_key(|(rank, _)| *rank).map(|(_, cursor)| cursor))
+    }
+
     /// Whether so many units have failed that the sweep would pause itself.
     pub(super) fn has_too_many_failures(&self) -> bool {
         let left = self.stretches.iter().flat_map(|stretch| &stretch.left);

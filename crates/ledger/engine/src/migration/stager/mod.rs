@@ -22,6 +22,7 @@ mod table;
 mod work;
 
 pub(crate) use census::Census;
+pub use early::Tried;
 pub(crate) use table::{Adopted, Table};
 
 use crate::{Fault, State, System, migration::unit::Units};
@@ -48,6 +49,7 @@ struct Shared {
     keeping: Option<Option<u64>>,
     census: ArcSwapOption<Census>,
     work: Mutex<Option<Work>>,
+    tried: ArcSwapOption<Vec<Tried>>,
     is_awaited: AtomicBool,
     owed: AtomicU32,
     piece_steps: AtomicU32,
@@ -117,6 +119,7 @@ impl Stager {
             keeping,
             census: ArcSwapOption::empty(),
             work: Mutex::default(),
+            tried: ArcSwapOption::empty(),
             is_awaited: AtomicBool::new(false),
             owed: AtomicU32::new(0),
             piece_steps: AtomicU32::new(u32::MAX),
@@ -165,6 +168,8 @@ impl Stager {
         let start = || Work::new(store, Table { terms, ..Table::clone(&shelf.published.load()) });
         let mut work = held.take().map_or_else(start, Ok)?;
         work.keeping = keeping.filter(|_| system.rules().ends_chunks_at_keys);
+        let is_unlocked = state.system().pending.as_ref().is_some_and(|it| state.height() < it.deadline);
+        work.tried = self.0.tried.load_full().filter(|_| is_unlocked);
         (work.is_awaited, work.owed) = (is_awaited, owed);
         (work.piece_steps, work.block_waits) =
             (self.0.piece_steps.load(Relaxed), self.0.is_awaited.load(Relaxed));
@@ -255,6 +260,12 @@ impl Stager {
     /// No lack of room holds up those that are owed.
     pub fn set_awaited(&self, is_awaited: bool) {
         self.0.is_awaited.store(is_awaited, Relaxed);
+    }
+
+    /// Says how far the trial of the pending upgrade is, unless none is under way. The upgrade lapses if that is late, so until
+    /// the lock height the stager converts only what lies well behind it.
+    pub fn follow_trial(&self, lanes: Option<Vec<Tried>>) {
+        self.0.tried.store(lanes.map(Arc::new));
     }
 
     /// Says how many steps the next block may take even if they are not staged here. So many go first, as if it waited.

@@ -3,7 +3,7 @@
 use super::{
     Shelf, Worked,
     count::{Count, Counting},
-    early::Room,
+    early::{Room, Tried},
     frontier::{Frontier, Gap, can_count},
     job::{Lead, StagedTurn, Turns},
     merge::StagedMerge,
@@ -78,6 +78,8 @@ pub(super) struct Work {
     pub piece_steps: u32,
     /// As in [`super::Stager::set_awaited`].
     pub block_waits: bool,
+    /// As in [`super::Stager::follow_trial`].
+    pub tried: Option<Arc<Vec<Tried>>>,
     is_published: bool,
     /// Whether it saves its table, and the most that it keeps before H.
     pub keeping: Option<Option<u64>>,
@@ -110,6 +112,7 @@ impl Work {
             owed: 0,
             piece_steps: u32::MAX,
             block_waits: false,
+            tried: None,
             is_published: false,
             keeping: None,
             unsaved: Some(0),
@@ -357,9 +360,14 @@ impl Piece<'_> {
     fn stage_early(&mut self, migration: &Migration, room: &Room) -> Result<bool, Fault> {
         let (table, ceiling) = (&self.work.table, migration.ceiling);
         let staged = table.stretches_from(Range::Headers, &[]);
-        let cursor = match staged.last() {
-            Some(last) => self.units.unit().cursor_after(last.range, last.until.clone()),
-            None => Cursor::Headers(Vec::new()),
+        let begun = self.work.following.as_ref().map(|it| &it.from[..]);
+        let cursor = match (&self.work.tried, staged.last()) {
+            (Some(lanes), _) => match table.gap_behind(lanes, &self.base, self.units, begun)? {
+                Some(cursor) if ceiling == Default::default() => cursor,
+                _ => return Ok(true),
+            },
+            (None, Some(last)) => self.units.unit().cursor_after(last.range, last.until.clone()),
+            (None, None) => Cursor::Headers(Vec::new()),
         };
         let sums = || staged.iter().fold(Sums::default(), |sums, it| sums + it.sums());
         let is_wanted = ceiling
@@ -402,10 +410,11 @@ impl Piece<'_> {
         let is_small = ahead.bytes < least && table.bytes() < 2 * least;
         let reserve = if is_small { 0 } else { room_to_migrate(ledger_bytes(&self.base)) + table.bytes() };
         let has_memory = table.memory() < MEMORY_BYTES || matches!(ahead.gap, Some(Gap::Turn { .. }));
-        // Work that was lost goes before all that is staged behind it.
-        let is_lost = matches!(&ahead.gap, Some(Gap::Stretch(cursor))
+        // A near gap goes before all that is staged behind it.
+        let is_near = ahead.bytes < least
+            && matches!(&ahead.gap, Some(Gap::Stretch(cursor))
             if cursor.position().is_some_and(|(range, key)| table.passed(range, key) < table.stretches.len()));
-        Ok(is_wanted && free > RESERVE_BYTES && (is_lost || has_memory && free > RESERVE_BYTES + reserve))
+        Ok(is_wanted && free > RESERVE_BYTES && (is_near || has_memory && free > RESERVE_BYTES + reserve))
     }
 
     fn stretch(&mut self, range: Range, from: &[u8], most_weight: u64) -> Result<(), Fault> {

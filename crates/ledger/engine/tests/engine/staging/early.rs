@@ -1,6 +1,7 @@
 //! Work that is staged before H follows the blocks, and is no state.
 
 use super::*;
+use stepwise_engine::Tried;
 use stepwise_types::governance::{Mode, Upgrade};
 
 /// A rich account, which can give another the amount on which a conversion fails.
@@ -214,4 +215,42 @@ fn it_keeps_no_more_than_the_setting_and_the_disk_allow() {
     follower.block(0, &[], |_| ());
     follower.sweep(u32::MAX);
     follower.ends_as_offline();
+}
+
+#[test]
+fn it_leaves_the_cores_to_the_trial_until_that_is_complete_or_too_late() {
+    for completes in [true, false] {
+        let mut follower = Follower::at_upload("marrow-v2", &accounts(1000, 0), 1, 8);
+        follower.stager.follow_trial(Some(vec![Tried { from: Vec::new(), until: Some(vec![0xf0; 32]) }]));
+        follower.stage_all();
+        assert_eq!(follower.staged_items(), 0);
+        match completes {
+            true => follower.stager.follow_trial(None),
+            false => {
+                follower.chain.idle_until(follower.chain.state.system().pending.as_ref().unwrap().deadline)
+            }
+        }
+        follower.stage_all();
+        assert!(follower.left() > 0 && follower.staged_items() == 1001);
+    }
+}
+
+#[test]
+fn what_is_staged_behind_the_trials_lanes_is_joined_up_later() {
+    for runtime in ["marrow-v2", "marrow-v3"] {
+        let mut follower = Follower::at_upload(runtime, &accounts(40_000, 4), 1, 8);
+        let key = |byte: u8| [&[byte][..], &[0; 31]].concat();
+        let lanes =
+            [(Vec::new(), Some(key(0x50))), (key(0x80), None)].map(|(from, until)| Tried { from, until });
+        follower.stager.follow_trial(Some(lanes.into()));
+        follower.stage_all();
+        assert!((10_000..33_000).contains(&follower.staged_items()), "{}", follower.staged_items());
+        follower.busy_block();
+        follower.stager.follow_trial(None);
+        follower.stage_all();
+        follower.approach();
+        assert!(matches!(follower.adopt(), (0, 1..)));
+        follower.sweep(u32::MAX);
+        follower.ends_as_offline();
+    }
 }

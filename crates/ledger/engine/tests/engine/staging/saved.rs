@@ -226,3 +226,16 @@ fn work_from_another_history_is_corrected_or_dropped() {
         follower.ends_as_offline();
     }
 }
+
+#[test]
+fn a_node_whose_disk_is_full_can_give_up_what_it_has_saved() {
+    let follower = Follower::at_upload("marrow-v2", &accounts(3000, 0), 1, 8);
+    let before = follower.chain.disk.used_bytes();
+    follower.stage_all();
+    let disk = follower.chain.disk.copy();
+    assert!(disk.used_bytes() > before * 3 / 2);
+    disk.set_capacity(Some(disk.used_bytes()));
+    Store::discard_saved(Arc::new(disk.clone())).unwrap();
+    assert!(disk.used_bytes() <= before);
+    Store::open(Arc::new(disk)).unwrap().audit().unwrap();
+}
