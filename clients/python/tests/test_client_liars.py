@@ -201,7 +201,7 @@ def test_a_silent_node_is_asked_last_from_then_on(nodes):
 def test_answers_that_outlast_the_patience_count_if_they_keep_arriving(nodes, monkeypatch):
     def slowly(http, url, *rest):
         reply = exchange(http, url, *rest)
-        time.sleep(1.5 if QUERY in url else 0)
+        time.sleep(1.5 if "/v1/query" in url else 0)
         return reply
 
     monkeypatch.setattr("stepwise_client.nodes.exchange", slowly)
