@@ -117,7 +117,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [list-of-writes.md](decisions/list-of-writes.md) | List writes in the state during a correction, so that it needs no hold |
 | [nothing-guessed-at-a-founding.md](decisions/nothing-guessed-at-a-founding.md) | Have users name a file's escapes, and let a genesis start held |
 | [tiles.md](decisions/tiles.md) | Keep the headers as the trie's own leaves of 4 KiB, and change them in place |
-| [memory.md](decisions/memory.md) | The page cache holds the ledger, and tiles get only what it leaves over |
+| [memory.md](decisions/memory.md) | The page cache holds the ledger, and tiles get only what an upgrade would leave over |
 | [one-pass.md](decisions/one-pass.md) | Give each call its turn at each account, in place of guessing and settling |
 | [no-forecasts.md](decisions/no-forecasts.md) | Give blocks fixed limits, and move the cursor by what validators report as staged |
 | [honest-weight.md](decisions/honest-weight.md) | One honest weight, and a capacity that operators choose |

@@ -31,7 +31,7 @@ Files are read twice, which makes the kernel prefer them to the history and to w
 
 ## Figures
 
-Each row is one run, and counts the blocks from H to F. In all but the last, nothing was staged before H.
+Each row is one run, and counts the blocks from H to F. These builds staged nothing before H - 1.
 
 | Build | Peak, GiB | Heap in the migration, GiB | Read by blocks, MiB | By other threads |
 |---|---|---|---|---|
@@ -42,14 +42,18 @@ Each row is one run, and counts the blocks from H to F. In all but the last, not
 
 The fourth shared its cores with builds, and had one block over the budget.
 
-**The price is the miss.** With 192 MiB of tiles, a block of 20,000 calls took 1.4 times as long as with all of them, which is about 0.8.0's time. It was measured twice, on files in memory.
-A miss reads, copies and hashes 3 KB to use 90 bytes. Of its cost the kernel has a third, hashing a seventh, and the allocator and eviction a quarter. So the buffers of evicted tiles are now reused.
+**The chosen rule has not run in this benchmark.** A run of the fourth build with a second tree never got its upgrade ready on an overloaded machine.
+
+**The price is the miss.** A block of 20,000 calls on two cores took 14.9, 15.2 and 15.8 µs a call with 256 MiB of tiles. With all tiles it took 10.0 to 11.1, and 0.8.0 took 15.6 to 17.0. The files were in memory.
+A miss reads, copies and hashes 3 KB to use 90 bytes. In a profile the kernel had a third of its cost, hashing a seventh, and the allocator and eviction a quarter.
+To get much further, a miss must handle less: one page and the hashes beside it, which a tile's record does not hold.
 
 ## What failed, and wrong guesses
 
 - **Dropping the tiles gained nothing at first.** The process shrank by 2.3 GiB, but its group was still charged for all of it. Nearly every huge page had one survivor, and the kernel splits such a page only slowly, taking from the page cache meanwhile.
 - **So I turned huge pages off, and returned freed memory every 30 s. That was worse.** On this machine a block took as long as before. On 60 machines it took 550 to 1,100 ms against 530, and over a third of its threads' time was the kernel's, mostly for new pages.
   With 650 MiB in use, the heap grew by 10 MB a second after each return, up to 2.9 GiB. I take it that the allocator goes on into the holes that the tiles had left.
+- **Reusing the buffers of evicted tiles gained nothing:** 15.2, 15.3 and 15.7 µs a call. It is in [experiments/](../../experiments/spare-branches).
 - Evicting only some tiles frees hardly a page of the allocator's. So if the ledger or another process takes their share, they all go at once.
 - With a delay of -1 the allocator does not note what is freed, so it cannot return that later. The delay is now very long instead.
 - I blamed the trial's and the stager's own data for the heap. Neither was among its sixteen largest parts.

@@ -49,6 +49,8 @@ Reading became 3.5 times as fast and the commit 1.4, but changing and hashing on
 | 20,000 calls, the same. The second run was under a profiler | 19.1 | 15.7 |
 | 20,000 calls in a migration, with [one pass](../../docs/internals/calls.md). Two alternating runs | 23.2, 21.7 | 16.7, 16.7 |
 
+[A later rule](memory.md) replaced the share of memory that this section assumes.
+
 So tiles alone gain about 1.25 in a block, where the spike gained 1.45 to 1.9. A whole block with evicted tiles was not timed.
 
 Four live validators with 10 million accounts migrated to `marrow-v2` under standard traffic, and every answer was right. The peak was 2.8 GiB on a machine with memory to spare.
@@ -86,7 +88,7 @@ The next step would be a log of changed items for each commit, with the branches
 
 ## Open
 
-- A node that runs through the raise to protocol 6 gets tiles only at its next start. Until then each page counts as a tile, which takes more memory and was not timed in a block.
+- A node that runs through the raise to protocol 6 gets tiles only at its next start. Until then each page counts as a tile, which takes more memory and was not timed in a block. [A patch](../../experiments/running-tiles) for that is unfinished.
 - Evicted tiles free their memory only for other tiles, unless whole pages of the allocator empty. A lower limit therefore stops growth, and gives back less than it drops.
 - A tile that a sweep has rewritten stays out of memory until a call needs it or the migration ends.
 - `rehearse` does not load the tiles first, so its first blocks are those of a cold node.

@@ -11,7 +11,6 @@ mod edit;
 mod outline;
 mod read;
 pub mod resident;
-mod spare;
 
 use stepwise_types::Hash;
 

@@ -7,7 +7,6 @@ use parking_lot::Mutex;
 use super::{
     Hashing, Outline, Tile, capacity,
     resident::{Resident, Shelf, place},
-    spare,
 };
 use crate::{
     Range, Result, Tree,
@@ -162,7 +161,9 @@ impl Trie {
         // Every read is under way before the first is waited for.
         let ask = |(it, given): &(&Wanted, Option<Vec<u8>>)| -> Result<_> {
             let Some(stored) = it.stored.as_ref().filter(|_| given.is_none()) else { return Ok(None) };
-            let mut record = spare::take(stored.address.location.size as usize);
+            let size = stored.address.location.size as usize;
+            let mut record = Vec::with_capacity(capacity(size));
+            record.resize(size, 0);
             Ok(Some((stored.files.read_at_once(stored.address.location, &mut record)?, record)))
         };
         let asked = sources.iter().map(ask).collect::<Result<Vec<_>>>()?;

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use super::{Tile, spare};
+use super::Tile;
 use crate::{
     format::Prefix,
     store::cache::{prefetch, prefetch_lines},
@@ -20,9 +20,6 @@ const SHELF_BITS: u32 = 6;
 
 /// A shelf doubles its buckets when they have more tiles than this on average.
 const BUCKET_TILES: usize = 2;
-
-/// Eviction has the processor load the tiles so many buckets ahead.
-const EVICTION_AHEAD: usize = 6;
 
 /// What a store's tiles may take at first.
 const FIRST_LIMIT_BYTES: u64 = 2 << 30;
@@ -177,14 +174,8 @@ impl Shelf {
     #[inline]
     fn evict(&mut self, limit_bytes: u64) -> u64 {
         while self.bytes > limit_bytes {
-            let after = |buckets: usize| (self.hand + buckets) & (self.buckets.len() - 1);
-            let next = after(1);
-            self.buckets[after(EVICTION_AHEAD)].0.iter().for_each(|(_, tile)| prefetch(&**tile));
             self.drop_from(self.hand, |_, tile| !std::mem::take(&mut tile.is_used));
-            self.hand = next;
-            if self.count == 0 {
-                *self = Self::default();
-            }
+            self.hand = (self.hand + 1) % self.buckets.len();
         }
         self.bytes
     }
@@ -195,7 +186,6 @@ impl Shelf {
             let goes = goes(*place, tile);
             if goes {
                 (self.count, self.bytes) = (self.count - 1, self.bytes - tile.memory_bytes());
-                spare::keep(std::mem::take(&mut tile.bytes));
             }
             !goes
         });
