@@ -14,7 +14,7 @@ A request had 10 s for its whole answer, so at 4 Mbit/s a follower never passed 
 
 A deadline moves on by the time in which the answers of more than a third of the nodes were arriving, and of two at least unless only one is named. A client that asks in turn also asks the next node once an attempt has lasted as long as a silence may.
 
-The Python client gave up on one of several nodes in the same way. It still turns to the next, but takes the late answer if the same call asks again.
+The Python client gave up on one of several nodes in the same way. It still turns to the next, but takes the late answer in a later round of the same read. No other request may take it, since it could be older than a payment that the caller has seen.
 
 **Limits.** Python's `timeout` does not move, so with several nodes a full page of the feed needs 0.6 Mbit/s from each. If only one of two named nodes is behind a slow link, a large read needs `--timeout`. A node still wants a request's body within 30 s, and a sync gives a piece of 6 MiB 128 s, which takes 0.4 Mbit/s.
 

@@ -104,6 +104,8 @@ class Request:
     wait: float = 0
     at: int | None = field(default=None, compare=False)
     shows_checkpoint: bool = field(default=True, compare=False)
+    # Stands for one read that asks again and again, and for which an earlier round's answer is as good.
+    read: object = field(default=None, compare=False)
 
 
 # A node that lacks the client's checkpoint still says which chain it serves, and how far it is.
@@ -127,8 +129,8 @@ class _Node:
     rests_until: float = 0
     trouble: str = "not asked"
     out_until: float = 0
-    # The request that it was too slow for, with that request's deadline, and the answer to come.
-    overdue: tuple[tuple[Request, float], Future[tuple[str, Reply]]] | None = None
+    # The read that it was too slow for, and the answer to come.
+    overdue: tuple[object, Future[tuple[str, Reply]]] | None = None
 
 
 class Nodes:
@@ -334,9 +336,11 @@ class Nodes:
         refusing: dict[tuple[str, int | None], set[_Node]] = {}
         pruned, differing = set[_Node](), set[_Node]()
         not_before: dict[_Node, float] = {}
+        read = object()
 
         def unless_resting(node: _Node) -> Request | None:
-            return request_for(node, said) if not_before.get(node, 0) <= time.monotonic() else None
+            is_free = not_before.get(node, 0) <= time.monotonic()
+            return replace(request_for(node, said), read=read) if is_free else None
 
         while time.monotonic() < deadline:
             latest: list[T] = []
@@ -546,7 +550,7 @@ class Nodes:
             return shown, exchange(self._http, url, request.body, headers, timeout)
 
         try:
-            asked_with, answer = self._in_time(node, (request, deadline), work, timeout)
+            asked_with, answer = self._in_time(node, request.read, work, timeout)
         except urllib3.exceptions.HTTPError as error:
             raise _Setback(str(error)) from error
         named = answer.headers.get("Stepwise-Chain")
@@ -562,24 +566,24 @@ class Nodes:
         raise problem
 
     def _in_time(
-        self, node: _Node, asked: tuple[Request, float], work: Callable[[], tuple[str, Reply]], timeout: float
+        self, node: _Node, read: object, work: Callable[[], tuple[str, Reply]], timeout: float
     ) -> tuple[str, Reply]:
         """One of several nodes must not hold the others up by sending its answer a byte at a time.
 
-        The link may be what is slow, so that answer counts if the same call asks again.
+        The link may be what is slow, so that answer counts if the same `read` asks again.
         """
         if len(self._nodes) == 1:
             return work()
         late = node.overdue
         if not late or late[1].done():
-            node.overdue = None
-            if late and late[0] == asked and not late[1].exception():
+            if late and read and late[0] is read and not late[1].exception():
+                node.overdue = None
                 return late[1].result()
             reply = in_background(work)
             try:
                 return reply.result(timeout)
             except TimeoutError:
-                node.overdue = asked, reply
+                node.overdue = read, reply
         raise _Setback("its answer did not end in time")
 
 
