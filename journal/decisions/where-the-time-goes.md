@@ -102,3 +102,7 @@ In the payday no payment expired, and the slowest took 12.9 s, but **the run had
 - **From H to F the machines are idle.** Every validator had all 1,150 steps staged at H. A cap of 135 steps, which cost 31 to 67 ms, spread them over nine blocks. A validator that restarted with its tree then reported none, which held the sweep for three more.
 - **Blocks became dearer,** from 534 to 679 ms. Tiles give way to the second tree, and the heap no longer has huge pages. In a payday's profile the kernel was 31% of the block threads and 59% of the network's, most often for new pages.
 - **The fold that followed lapsed.** Five of 60 trials were complete after 180 s. On three nodes, the trial had 43 to 103 core-s and the stager 67 to 87. From 60 s on, two of them waited for the disk for up to 45% of the time. So `marrow-v4` was not reached.
+
+## With the trial first, no cap and whole registers
+
+**The questions,** written before the runs, for two networks of 60. Does v2 end within 45 s, and do the fold and `marrow-v4` get through their notice? Do blocks still take new pages? And do two cores carry 6,000 transfers a second, in envelopes, through the bad day?
