@@ -70,7 +70,9 @@ A reach says what a stager has done, and some work in its span is of a kind that
 **A schedule in the state:** a straight line from ten blocks after H, of half a block weight in each block. It passed its test. But a step can cost 20 times its weight, and a fixed line then overruns honest slow machines.
 It belongs in the state once an upgrade states its price.
 
-## The design of the saved second tree (not built yet)
+## The design of the saved second tree
+
+This is the plan as it was. [saved-staging.md](saved-staging.md) has what was built, and where that differs.
 
 A position names keys, and a chunk's result depends on its end alone. So all that follows is local, except the reports and whole registers.
 

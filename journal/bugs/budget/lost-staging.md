@@ -28,4 +28,4 @@ It must then convert those steps, in the block or while the block waits. No mess
 ## Since staged work is saved
 
 [The index is on disk now](../../decisions/saved-staging.md), and a damaged file costs only the stretches in it. The tests of a restart and of damage pass.
-What remains is a validator that never did the work, or lost all of it: after a state sync, or an absence that began before it had converted everything. The argument above still holds for those.
+What remains is a validator that never did the work, or lost all of it: after a state sync, or an absence that began before it had converted everything. In a fold that includes the large accounts, which nobody converts before H - 1. The argument above still holds for those.
