@@ -227,13 +227,16 @@ impl Stager {
     /// What it has ahead of `state`, for the operator. It reads no file.
     pub fn report(&self, state: &State) -> Option<StagedWork> {
         let (table, saved) = (self.0.shelf.published.load(), self.0.shelf.saved.load());
-        let items = |table: &Table| table.stretches.iter().map(|it| it.sums().converted).sum::<u64>();
+        let items = table.stretches.iter().map(|it| it.sums().converted).sum::<u64>();
+        let is_saving = state.rules().ends_chunks_at_keys && self.0.keeping.is_some();
+        let saved_items =
+            saved.saved_stretches().filter(|_| is_saving).map(|it| it.sums().converted).sum::<u64>();
         let all = || [Range::Headers, Range::Entries].iter().map(|it| state.tree().totals(*it).items).sum();
         let total_items = state.system().open_migration().map_or_else(all, |it| it.progress.remaining);
         Some(StagedWork {
             lag_blocks: table.stretches.iter().map(|it| state.height().saturating_sub(it.level_at)).max()?,
-            items: items(&table).min(total_items),
-            saved_items: items(&saved).min(items(&table)).min(total_items),
+            items: items.min(total_items),
+            saved_items: saved_items.min(items).min(total_items),
             total_items,
             bytes: self.0.store.staged_bytes(),
         })

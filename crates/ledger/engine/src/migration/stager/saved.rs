@@ -47,12 +47,17 @@ struct JobNote {
 }
 
 impl Table {
+    /// The stretches that a save includes.
+    pub(super) fn saved_stretches(&self) -> impl Iterator<Item = &Arc<Stretch>> {
+        self.stretches.iter().filter(|it| it.cell_bytes() <= MOST_CELL_BYTES)
+    }
+
     /// Makes it durable, and gives the size of the index. Its turns are those of the accounts in `tree`.
     pub(super) fn save(&self, store: &Store, tree: &Tree) -> Result<u64, Fault> {
         let mut note =
             Note { terms: self.terms.clone(), stretches: Vec::new(), count: None, jobs: Vec::new() };
         let mut excerpts = Vec::new();
-        for it in self.stretches.iter().filter(|it| it.cell_bytes() <= MOST_CELL_BYTES) {
+        for it in self.saved_stretches() {
             excerpts.push(SavedExcerpt {
                 excerpt: it.excerpt.clone(),
                 seal: it.seal.clone(),
