@@ -315,6 +315,7 @@ def test_a_members_certificate_shows_the_chain_and_its_own_payments_alone(net):
 def test_the_page_shows_the_capacity_the_work_done_ahead_and_a_pending_payments_outcome(devnet, page):
     expect(fact(page, "chain", "Capacity")).to_contain_text(f"{devnet.run('status')['capacity']:,} transfers")
     devnet.run("upgrade", "propose", "--code", V2, "--height=100000", OPERATORS)
+    devnet.run("upgrade", "upload", "--code", V2)
     expect(fact(page, "node", "Converted ahead")).to_contain_text("A restart would keep")
     payment = "a" * 64
     fates = [{"status": "pending", "reason": "held"}]
