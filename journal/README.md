@@ -107,8 +107,8 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [reads-need-agreement.md](decisions/reads-need-agreement.md) | Take a read, a height or a checkpoint only from as many nodes as an outcome |
 | [protocol-raises-itself.md](decisions/protocol-raises-itself.md) | Have a leader schedule the newest protocol once every validator has it |
 | [one-identity.md](decisions/one-identity.md) | Give a payment one identity, whatever its start |
-| [envelopes-and-payment-ids.md](decisions/envelopes-and-payment-ids.md) | The formats of envelopes and payment ids, and how they meet other features |
 | [paying-a-file.md](decisions/paying-a-file.md) | The pool holds an envelope's calls one by one, and a file's first envelope ties its payment id to the whole file |
+| [envelopes-and-payment-ids.md](decisions/envelopes-and-payment-ids.md) | The formats of envelopes and payment ids, how they meet other features, and what they cost |
 | [evidence-of-forks.md](decisions/evidence-of-forks.md) | Count earlier seals, tie marks to their files, and have followers ask a fresh quorum |
 | [time-travels-with-the-mark.md](decisions/time-travels-with-the-mark.md) | Have the witness keep the time through an outage |
 | [one-archive.md](decisions/one-archive.md) | Keep one archive: every block, and ordinary snapshots |

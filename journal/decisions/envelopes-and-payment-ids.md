@@ -1,6 +1,4 @@
-# The formats of envelopes and payment ids
-
-These are fixed here before they are built, so that the executor, the pool and the weights leave room for them. Nothing below runs yet, and its figures are arithmetic unless they say otherwise.
+# Envelopes and payment ids
 
 **The problem.** Without AVX-512, checking one signature for each call takes 8.3 core-µs (measured on 0.8.0), and 30,000 transfers a second allow 9 in all. And a bank that sends a file again with new nonces pays twice.
 
@@ -17,22 +15,26 @@ An *envelope* is 1 to 1,024 calls of one member, in 256 KiB at most. Numbers are
 | 1, and up to 64 | The payment id's length and its UTF-8, compared byte for byte. A length of 0 means none |
 | 4 and the text, for each call | Its length, and the call |
 
-Its id is the SHA-256 of those bytes. That is also the first call's id, and call `i` after it has the SHA-256 of the envelope's id and `i` in four bytes.
+Its id is the SHA-256 of those bytes. A lone call has that id too. Among several, call `i` has the SHA-256 of the envelope's id and `i` in four bytes.
 So a transaction with a payment id is an envelope of one call, and `GET /v1/transactions/ID` answers for any call. In JSON it is today's transaction with `calls` in place of `call`, or with `payment_id`, or both.
 
 | Option | Verdict |
 |---|---|
 | A second new form for single transactions with an id | Two forms to sign, check and store, for one rule |
 | Call ids that are the envelope's id with a counter | They save a hash of 14 to 25 ns. But a payee would learn that the payroll had at least so many rows |
+| The first call has the envelope's id | The first plan. But that call's payee could then compute every other call's id |
 | Signing a Merkle root, so that a late call needs only its path | No bank's signer does that in a few lines. It also doubles the hashing of every call, for the rare late one |
 | **Signing the calls themselves** | Chosen. A late call brings its whole envelope into a second block, and pays for those bytes in weight. The limit of 256 KiB bounds that |
 
 ## In a block
 
-The body lists its envelopes once, and then its calls in the order in which they run. Each is either today's transaction, or the number of an envelope and of a call in it, in six bytes.
+In memory, a call of an envelope is an ordinary `Transaction` with its own text and a pointer to the envelope, which computes each of its hashes once. So the pool, receipts, the shadow run and the offline tools hardly changed.
+A second kind of entry would have touched about a hundred files. The price is one copy of each text, as a single transaction has.
+
+The body lists its envelopes once, then eight bytes for the place of each of their calls, and then the plain transactions as before. The planned six bytes would have needed a tag on every plain transaction.
 Every listed envelope must have a call that runs. A call that has run, or must wait, is left out, and the pool keeps the envelope until each call has run or it expires.
 
-**The order that a member can rely on:** within one block, an envelope's calls run in their own order. A call that must wait is overtaken. Nothing orders two envelopes. So no payment should depend on another's outcome.
+**The order that a member can rely on:** within one block, an envelope's calls run in their own order. A block is invalid unless the index rises among all envelopes of one payment, and that one rule also keeps a call from running twice in it. A call that must wait is overtaken. Nothing orders two envelopes. So no payment should depend on another's outcome.
 
 Spreading a member's calls is the leader's policy. I first wanted the protocol to fix the order, since running them in a row measured 1.6 times slower on eight cores. But a leader can already fill a block with one account's calls, so the weight must cover that anyway.
 And a computed order shifts whenever the leader drops a call.
@@ -48,14 +50,17 @@ The state keeps one record under the hash of the member and the id. It has a dig
 **A record stays until three days of block time and 43,200 blocks have both passed** since its last call ran. Time alone would let an outage or a leap of the clock erase every record just when banks send again. Blocks alone would be 72 minutes at 100 ms.
 An envelope with a payment id lives 14,400 blocks at most, so whatever competed with the first has expired before the record goes.
 
-A record takes about 150 bytes with its place in the queue of expiries, and more for failures. At 15,000 a second with an id on each single call, three days would be 580 GB. With 1,000 calls under each id they are under 1 GB.
+A record takes about 230 bytes with its place in the queue of expiries, and more for failures. At 15,000 a second with an id on each single call, three days would be 890 GB. With 1,000 calls under each id they are 1.4 GB.
 So the weight charges the record's two written pages, its later deletion, and its bytes.
 
-An envelope with no payment id is remembered as today: in memory if it lives 100 blocks, and else under its identity in the state.
+An envelope's ending counts only what ran by its own expiry. So `expired` never turns into `succeeded`, though a later repeat may run that call.
+The promise ends with the record: a repeat that is still alive then can run. Closing that gap would keep each record for another 14,400 blocks, and only move the edge.
+
+An envelope with no payment id is remembered call by call, as single transactions are: in memory if it lives 100 blocks, and else in the state.
 
 ## Where it meets other features
 
-Each row needs a test.
+The tests are `engine/tests/engine/envelopes.rs`, `tests/test_envelope_readers.py`, and one each beside those of the trial, corrections and recoveries.
 
 | Feature | Rule |
 |---|---|
@@ -68,8 +73,29 @@ Each row needs a test.
 | The shadow run | It repeats calls, and never looks at envelopes |
 | An upgrade, a return, a correction | Records of ids are the node's own, so no conversion touches them. A corrected payment keeps its first outcome |
 | A recovery with a loss | The records of lost blocks go with those blocks, so sending again pays once. The nonce's tag is demanded as today |
-| `genesis from-snapshot` | It must carry the records over, or a new chain would pay a resent file again |
+| `genesis from-snapshot` | It carries the records over with a height of 0, and the genesis document has their hash. An export lacks them, so its import demands `--drop payment-ids` |
 
-## Compact calls
+## What it costs
 
-They are built only if they still gain 15%. A compact call would be text too, and a module would declare that it reads it, so nothing above changes.
+A follower's whole work on blocks of 60,000 standard calls, in core-µs a call. These are the example `transfer_blocks` on two cores with AVX-512 and 500,000 accounts, in three alternating runs while the machine's other cores were busy.
+
+| Calls in an envelope | Reading | Signatures | Calls | Roots | All | Body, in bytes a call |
+|---|---|---|---|---|---|---|
+| Single transactions | 0.1 | 3.5 | 7.8 | 2.0 | 13.1 to 13.7 | 217 |
+| Up to 1,024 | 0.4 | 0.5 | 6.8 | 1.7 | 9.5 to 9.7 | 110 |
+| Up to 1,024, with a payment id | 0.4 | 0.5 | 7.6 | 2.3 | 10.3 to 11.5 | 110 |
+| Up to 10, with a payment id | 0.6 | 0.8 | 9.3 | 2.9 | 13.7 to 13.9 | 122 |
+| 1, with a payment id | 1.1 | 5.3 | 23.8 | 9.5 | 40.6 to 42.5 | 249 |
+
+So an envelope with an id pays for itself from about ten calls on, and **an id on every single call triples its cost.** Its profile is flat: SHA-256 has 12%, page faults 9%, the default hasher in `call_list.rs` 8% and copying 7%.
+What is left of signatures is hashing the texts. The calls themselves are now seven tenths of the work.
+
+FOLLOWER
+
+## What went wrong
+
+- The bound on a block's receipts followed from the least size of a transaction. A block of very many failing calls in envelopes could have been final, and then unreadable from the history. A block now holds 2^20 calls at most.
+- A record that was stamped in the future was first given a new stamp at the head of the queue. That would have let only one block's worth of them go every three days. It now moves to the back.
+- Four of the simulator's first twelve seeds reported a false `expired`. Its client had asked the state alone, where the API also searches the blocks for a copy with no start.
+
+Compact calls were not built, and their gain was not measured again.
