@@ -79,7 +79,9 @@ impl File {
 /// Sends a file to any node, and asks after its calls. Says whether it should be sent again.
 async fn send(world: &World, file: &mut File, is_patient: bool) -> bool {
     let site = world.pick(&world.public());
-    let verdicts = world.submit_all(site, file.sent.clone()).await.unwrap_or_default();
+    // Sometimes only every other call gets in, as when a pool is full. The others must then follow in a later block.
+    let offered = file.sent.iter().step_by(world.pick(&[1, 1, 2])).cloned().collect();
+    let verdicts = world.submit_all(site, offered).await.unwrap_or_default();
     let is_taken = !verdicts.is_empty() && verdicts.iter().all(Result::is_ok);
     let mut is_over = false;
     for refusal in verdicts.iter().filter_map(|verdict| verdict.as_ref().err()) {
