@@ -36,6 +36,6 @@ def test_a_motion_changes_the_capacity_and_node_ready_holds_the_machine_against_
 
 
 def test_a_capacity_that_no_block_can_hold_founds_nothing(tmp_path):
-    refused = attempt("devnet", "up", "--dir", tmp_path / "net", "--capacity=50000")
-    assert refused.returncode != 0 and "from 4 to 41666 transfers a second" in refused.stderr
+    refused = attempt("devnet", "up", "--dir", tmp_path / "net", "--capacity=80000")
+    assert refused.returncode != 0 and "from 4 to 66666 transfers a second" in refused.stderr
     assert not (tmp_path / "net").exists()

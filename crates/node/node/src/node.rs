@@ -192,7 +192,7 @@ impl Node {
 
     /// What has become of a transaction.
     pub fn transaction(&self, id: &Hash) -> Result<TransactionStatus, Unavailable> {
-        Ok(self.0.pool.status(id, self.serving()?.height()))
+        Ok(self.0.pool.status(id, &self.serving()?))
     }
 
     /// What a pending transaction waits for, and its likely block.

@@ -1,7 +1,7 @@
 //! Checks clients' transactions, away from the threads that run blocks, and pools them.
 
 use self::Admission::{Decided, Open};
-use super::{owner::Owner, statuses::sure_expiry};
+use super::owner::Owner;
 use crate::{
     health::{Refused, Unavailable},
     priority::aside,
@@ -101,7 +101,7 @@ impl Owner {
                 Ok(checked) => checked,
                 Err(rejected) => return Decided(self.refuse(state, &copies, rejected, &mut last_signed)),
             };
-            let (id, expires) = (checked.id(), sure_expiry(&checked));
+            let id = checked.id();
             let (is_barred, is_new) = (held.next() == Some(true), self.queue.get(&id).is_none());
             let must_sleep =
                 (parked.next() == Some(true) || is_barred && is_new) && self.queue.answer(&id).is_none();
@@ -132,14 +132,14 @@ impl Owner {
                 self.asked.open.insert(id);
                 return Open(checked);
             }
-            accepted.push((id, expires));
+            accepted.push(checked);
             Decided(verdict(id, answer))
         };
         let verdicts = checked.into_iter().map(place).collect();
         self.queue.hold_back(waits);
         let dropped = self.queue.shed();
         let mut statuses = self.statuses.lock();
-        statuses.accepted(accepted);
+        statuses.taken(&accepted);
         statuses.settled(&dropped, &[]);
         Ok(verdicts)
     }

@@ -32,9 +32,7 @@ impl Owner {
             }
             accepted.extend(self.queue.get(&id).cloned());
         }
-        self.statuses
-            .lock()
-            .accepted(Vec::from_iter(accepted.iter().map(|it| (it.id(), super::statuses::sure_expiry(it)))));
+        self.statuses.lock().taken(&accepted);
         self.asked.spared.extend(accepted.iter().map(|it| it.id()));
         let height = self.state.as_ref().map_or(0, State::height);
         self.asked.groups.extend((!accepted.is_empty()).then_some((height, accepted)));

@@ -23,7 +23,7 @@ use stepwise_chain::Epochs;
 use stepwise_engine::{Signatures, State};
 use stepwise_host::panics::contain;
 use stepwise_pool::Volume;
-use stepwise_types::{Hash, Height};
+use stepwise_types::Hash;
 use tokio::sync::{Notify, oneshot, watch};
 
 /// Work for the owner.
@@ -76,10 +76,10 @@ impl Pool {
         gauges.transactions + gauges.unchecked
     }
 
-    /// What had become of a transaction by the block at `served`.
-    pub fn status(&self, id: &Hash, served: Height) -> TransactionStatus {
+    /// What had become of a transaction by the `served` state.
+    pub fn status(&self, id: &Hash, served: &State) -> TransactionStatus {
         drop(self.take_news());
-        self.statuses.lock().status(id, served)
+        self.statuses.status(id, served)
     }
 
     /// The transactions from `cursor` on, in order, with all that peers have sent so far.
@@ -221,11 +221,11 @@ mod tests {
                     owner.queue.insert(call, || None);
                 });
                 assert_eq!(offered().await, std::slice::from_ref(&transaction));
-                assert_eq!(pool.status(&checked.id(), 0), TransactionStatus::Pending);
+                assert_eq!(pool.status(&checked.id(), &state), TransactionStatus::Pending);
                 assert_eq!(pool.ask(|_| crate::priority::aside(usize::MAX, is_contained)).await, Some(true));
                 assert_eq!(pool.ask(|_| panic!("a bug")).await, None::<()>);
                 assert_eq!(
-                    (offered().await, pool.status(&checked.id(), 0)),
+                    (offered().await, pool.status(&checked.id(), &state)),
                     (Vec::new(), TransactionStatus::Unknown)
                 );
             }

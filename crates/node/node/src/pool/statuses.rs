@@ -5,7 +5,7 @@ use super::outcomes::Outcomes;
 use crate::health::TransactionStatus;
 use parking_lot::{Mutex, MutexGuard};
 use std::{collections::HashMap, mem, sync::Arc};
-use stepwise_engine::Checked;
+use stepwise_engine::{Checked, State};
 use stepwise_types::{Hash, Height, Outcome, Receipt, Transaction};
 
 /// At least so many copies of other transactions are remembered. One that is sent again is found again.
@@ -29,6 +29,13 @@ pub fn sure_expiry(transaction: &Transaction) -> Height {
     }
 }
 
+fn ended(height: Height, outcome: Outcome) -> TransactionStatus {
+    match outcome {
+        Outcome::Succeeded => TransactionStatus::Succeeded { height },
+        Outcome::Failed(error) => TransactionStatus::Failed { height, error },
+    }
+}
+
 pub struct Statuses {
     /// A new block only leaves its receipts here. Whoever next needs them sorts them in.
     unfiled: Mutex<Vec<(Height, Progress)>>,
@@ -42,20 +49,44 @@ pub struct Filed {
     outcomes: Outcomes,
     /// The expiry of each transaction that clients sent here, until its outcome is filed. Never iterated.
     pending: HashMap<Hash, Height>,
+    /// Those of them that are calls of envelopes, and that another envelope's call can end. Never iterated.
+    repeatable: HashMap<Hash, Arc<Checked>>,
     /// The outcomes of transactions in whose place a copy has run: the newer ones, and the older. Never iterated.
     copies: [HashMap<Hash, TransactionStatus>; 2],
 }
 
 impl Statuses {
     pub fn new(outcomes: Outcomes) -> Self {
-        let (pending, copies) = Default::default();
-        let filed = Filed { height: 0, jumped_to: 0, outcomes, pending, copies };
+        let (pending, repeatable, copies) = Default::default();
+        let filed = Filed { height: 0, jumped_to: 0, outcomes, pending, repeatable, copies };
         Self { unfiled: Mutex::default(), filed: Mutex::new(filed) }
     }
 
     /// It never waits for a reader.
     pub fn note(&self, height: Height, progress: Progress) {
         self.unfiled.lock().push((height, progress));
+    }
+
+    /// What had become of a transaction by the `served` state. No receipt says that a repeat or a copy has ended.
+    pub fn status(&self, id: &Hash, served: &State) -> TransactionStatus {
+        let filed = self.lock();
+        let status = filed.status(id, served.height());
+        let Some(call) = filed.repeatable.get(id).filter(|_| status == TransactionStatus::Pending).cloned()
+        else {
+            return status;
+        };
+        if call.payment_key().is_none() {
+            let copy = filed.status(&call.identity(served.chain_id()), served.height());
+            return if matches!(copy, TransactionStatus::Succeeded { .. } | TransactionStatus::Failed { .. }) {
+                copy
+            } else {
+                status
+            };
+        }
+        drop(filed);
+        // The pool's owner meets any fault itself.
+        let ran = served.copies().and_then(|copies| copies.ran(&call)).ok().flatten();
+        ran.map_or(status, |(height, outcome)| ended(height, outcome))
     }
 
     pub fn lock(&self) -> MutexGuard<'_, Filed> {
@@ -113,11 +144,7 @@ impl Filed {
 
     /// Gives a transaction the outcome that a copy of it had in block `height`.
     pub fn copy_ran(&mut self, id: Hash, height: Height, outcome: Outcome) {
-        let status = match outcome {
-            Outcome::Succeeded => TransactionStatus::Succeeded { height },
-            Outcome::Failed(error) => TransactionStatus::Failed { height, error },
-        };
-        self.remember_copy(id, status);
+        self.remember_copy(id, ended(height, outcome));
     }
 
     fn remember_copy(&mut self, id: Hash, status: TransactionStatus) {
@@ -128,6 +155,14 @@ impl Filed {
         newer.insert(id, status);
     }
 
+    /// Notes the calls that clients have sent here, and that the pool now holds.
+    pub fn taken(&mut self, calls: &[Arc<Checked>]) {
+        self.accepted(calls.iter().map(|call| (call.id(), sure_expiry(call))));
+        for call in calls.iter().filter(|call| call.part.is_some() && sure_expiry(call) == Height::MAX) {
+            self.repeatable.entry(call.id()).or_insert_with(|| call.clone());
+        }
+    }
+
     pub fn accepted(&mut self, ids: impl IntoIterator<Item = (Hash, Height)>) {
         self.pending.extend(ids);
     }
@@ -136,12 +171,16 @@ impl Filed {
     pub fn settled(&mut self, gone: &[Arc<Checked>], expired: &[Hash]) {
         for checked in gone {
             self.pending.remove(&checked.id());
+            if checked.part.is_some() {
+                self.repeatable.remove(&checked.id());
+            }
         }
         self.add(&[], expired);
     }
 
     pub fn forget_pending(&mut self) {
         self.pending.clear();
+        self.repeatable.clear();
     }
 
     fn add(&mut self, receipts: &[Receipt], expired: &[Hash]) {
@@ -164,6 +203,19 @@ mod tests {
             [0, 1].map(|served| statuses.lock().status(&id, served)),
             [Unknown, Succeeded { height: 1 }]
         );
+    }
+
+    #[test]
+    fn a_repeat_ends_with_the_served_state_without_the_owner() {
+        use stepwise_fixtures::ledger::{Chain, accounts, transfer};
+        let (mut chain, statuses) =
+            (Chain::new(&accounts(2, 0)), Statuses::new(Outcomes::new([0; 16], 1 << 20)));
+        let [first, mut repeat] = [(); 2].map(|()| chain.enclose(Some("x"), &[transfer("a0", "a1", 1)]));
+        let repeat = Arc::new(Checked::vouched(chain.state.chain_id(), repeat.remove(0)));
+        statuses.lock().taken(std::slice::from_ref(&repeat));
+        assert_eq!(statuses.status(&repeat.id(), &chain.state), Pending);
+        chain.finalize(chain.propose(0, Vec::new(), first).block);
+        assert_eq!(statuses.status(&repeat.id(), &chain.state), Succeeded { height: 1 });
     }
 
     #[test]
