@@ -90,12 +90,27 @@ A follower's whole work on blocks of 60,000 standard calls, in core-µs a call. 
 So an envelope with an id pays for itself from about ten calls on, and **an id on every single call triples its cost.** Its profile is flat: SHA-256 has 12%, page faults 9%, the default hasher in `call_list.rs` 8% and copying 7%.
 What is left of signatures is hashing the texts. The calls themselves are now seven tenths of the work.
 
-FOLLOWER
+## A follower, and the history
+
+`feed.py --statements --envelopes --rate 15000` ran for two minutes on 2 million accounts, twice, on two builds. The follower had two cores, and kept statements and the archive while a client read its feed. Every answer of `load` was right.
+
+| | First run | Second run |
+|---|---|---|
+| From a block's stamp until the follower had indexed its 100,000 calls | 2.5 to 4.4 s | 2.6 to 6.1 s |
+| Reading that block's feed | 0.5 to 0.8 s | 0.5 to 1.1 s |
+| The follower's core-µs a call, of the 121 that it has | 47 | 52 |
+| The index of statements, with its journal, in bytes a call | 548 | 591 |
+
+The lag did not grow. The runs were too short to show the index's later merges.
+
+The history keeps **64 bytes for a call** of standard traffic, where a single transfer took 133. That traffic's envelopes had only five calls each, so about 20 of those bytes are signatures, nonces and ids.
+A salary run of 50,000 rows took 18 bytes a payment. The last 116 blocks also keep plain receipts, at 62 to 67 bytes a call.
 
 ## What went wrong
 
 - The bound on a block's receipts followed from the least size of a transaction. A block of very many failing calls in envelopes could have been final, and then unreadable from the history. A block now holds 2^20 calls at most.
 - A record that was stamped in the future was first given a new stamp at the head of the queue. That would have let only one block's worth of them go every three days. It now moves to the back.
 - Four of the simulator's first twelve seeds reported a false `expired`. Its client had asked the state alone, where the API also searches the blocks for a copy with no start.
+- One of the next 88 seeds found a repeat still `pending` at the height at which its payment had run, since the pool's task was a block behind. The status now asks the served state.
 
 Compact calls were not built, and their gain was not measured again.
