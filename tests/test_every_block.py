@@ -193,6 +193,8 @@ def test_every_block_can_be_read_through_every_route(tmp_path):
             for route in ["/v1/query", "/v1/proof"]:
                 read.same(route, "result", {"account": {"account": "ann"}})
             read.same("/v1/members/{id}", "keys", id=net.members[0])
+            read.same("/v1/payment-ids/{id}", "record", id="unused", member=net.members[0])
+            read.same("/v1/governance/check", body={"call": "{}"})
             routes = {(method, route) for route, methods in API["paths"].items() for method in methods}
             for _, route in routes - read.used - NOT_READS:
                 read.each(route, urls=net.apis[:1])

@@ -149,7 +149,7 @@ def test_validators_that_were_removed_together_while_off_may_stop_on_the_word_of
             lambda: json.loads(fetch(f"{devnet.apis[5]}/v1/node") or "{}").get("connected_peers"),
         )
         code, said = ask(devnet.homes[5], "may-stop")
-        assert code == 3 and "--witness" in said, said
+        assert code == 3 and "--ask" in said, said
         assert ask(devnet.homes[5], "may-stop", *witness)[0] == 0
 
 
