@@ -271,6 +271,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [changed-tests-for-0.8.0-store.md](decisions/changed-tests-for-0.8.0-store.md) | Tests of storage and offline tools that changed for 0.8.0 |
 | [changed-tests-for-wrong-answers.md](decisions/changed-tests-for-wrong-answers.md) | A second reading of the tests that changed with the fixes to wrong answers |
 | [changed-tests-for-cheap-calls-and-budget.md](decisions/changed-tests-for-cheap-calls-and-budget.md) | A second reading of the tests that changed with cheap calls, the budget and reservations |
+| [changed-tests-for-convert-once-and-peak.md](decisions/changed-tests-for-convert-once-and-peak.md) | A second reading of the tests that changed with converting once, honest weights and envelopes |
 
 ## Bugs
 
