@@ -26,7 +26,12 @@ That alone pays twice. If somebody adds a row between two runs, the last row of 
 | An id for each row | A record for each payment, which weighs more than the payment |
 | Ids from a hash of the content | An edited file pays everything again, and tomorrow's equal file pays nothing |
 | Compare all records before sending | Envelopes of the killed run may still be on their way |
-| **Put a hash of the whole file in the nonce, and send the rest only once the first record shows it** | Chosen. It costs one block, and 16 bytes in each record |
+| **Put a mark of the whole file in the nonce, and send the rest only once the first record shows it** | Chosen. It costs one block, and 16 bytes in each record |
+
+At first the whole nonce was the file's hash. A model that tested it found two faults:
+
+- A payee could test guesses of the other rows against its call's id, and found the amount in a file of two rows in 4 s. Half of the nonce is now random, or a quarter after a recovery that lost blocks.
+- `tx status` called a half-paid file paid, since nothing said that later envelopes exist. The mark now has their number.
 
 So an id cannot be tied to a mended file, and every row is checked before the first is signed. One node's word passes a check, since a row that it wrongly passes only fails.
 

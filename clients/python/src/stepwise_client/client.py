@@ -16,7 +16,7 @@ from .credentials import Tls, TlsPool
 from .members import Members
 from .nodes import PROBLEM, STATUS, Behind, Nodes, Pruned, Reading, Refused, Request, Unavailable
 from .outcomes import Expired, Failed, Outcome, Paid, Rejected, Succeeded, Unknown
-from .paying import PayRun, read_record
+from .paying import PayRun, read_paid
 from .signing import LIFETIME_BLOCKS, MAX_CALL_BYTES, Key, Transaction, public_key
 from .statements import Statements
 
@@ -152,11 +152,8 @@ class Client:
         return PayRun(self._nodes, self.chain_id, key, payment_id, calls).finish(timeout, progress)
 
     def paid(self, member: str, payment_id: str) -> list[Paid | None] | None:
-        """Gives what has run under a payment id, which covers the first 1,024 calls of a list at most."""
-        self._nodes.forget_lost_heights(deadline := self._deadline())
-        height = max(self.height, self._nodes.tip(deadline)[0])
-        record = read_record(self._nodes, public_key(member), payment_id, height, deadline)
-        return record.calls if record else None
+        """Gives what has run under a payment id, or None if nothing has. All has run once the list holds no None."""
+        return read_paid(self._nodes, public_key(member), payment_id, self._timeout)
 
     def query(self, query: Json) -> Read[Json]:
         """Runs any query of the runtime."""

@@ -2,11 +2,13 @@
 
 The list is cut into envelopes. The first has the id itself, and envelope n has `ID#n`. The ledger runs each call under such
 an id once, so an envelope may be signed afresh at any time. In an edited list, rows may have moved to another envelope.
-So each nonce begins with a hash of the whole list, and the record of the first envelope must show it before another is sent.
+So each nonce begins with a mark of the whole list, and the record of the first envelope must show it before another is sent.
+The rest of a nonce is random, or a payee could test guesses of the other rows against its call's id.
 """
 
 import hashlib
 import json
+import os
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -24,8 +26,6 @@ ENVELOPE_BYTES = (256 << 10) - 256
 WINDOW_BLOCKS, MAX_WINDOW = 2, 400_000
 # An envelope goes to another node after so many blocks in which none of the list ran, or at the latest after so many.
 IDLE_BLOCKS, LONGEST_BLOCKS = 3, 10
-# The start of a nonce that a tag leaves as it is.
-MARK_BYTES = 12
 
 
 @dataclass(frozen=True)
@@ -78,6 +78,26 @@ def read_record(nodes: Nodes, member: str, payment_id: str, height: int, deadlin
     return record
 
 
+def read_paid(nodes: Nodes, member: str, payment_id: str, timeout: float) -> list[Paid | None] | None:
+    """Gives the calls of a list's envelopes. A later one of which nothing has run stands as one None."""
+    nodes.forget_lost_heights(deadline := time.monotonic() + timeout)
+    height = max(nodes.height, nodes.tip(deadline)[0])
+    if not (first := read_record(nodes, member, payment_id, height, deadline)):
+        return None
+    calls, envelopes = list(first.calls), int(first.nonce[:4], 16)
+    if first.nonce.startswith(_counted(envelopes, bytes.fromhex(first.digest)).hex()):
+        for number in range(1, envelopes):
+            record = read_record(nodes, member, f"{payment_id}#{number}", height, time.monotonic() + timeout)
+            calls += record.calls if record else [None]
+    return calls
+
+
+def _counted(envelopes: int, first_digest: bytes) -> bytes:
+    """Starts a mark: the number of envelopes, and three bytes that tell this from another client's nonce."""
+    count = envelopes.to_bytes(2, "big")
+    return count + hashlib.sha256(count + first_digest).digest()[:3]
+
+
 @dataclass
 class _Part:
     payment_id: str
@@ -123,7 +143,8 @@ class PayRun:
             self._parts.append(
                 _Part(name, rows.start, own, hashlib.sha256(framed(own)).digest(), [None] * len(own))
             )
-        self._nonce = hashlib.sha256(b"".join(part.digest for part in self._parts)).digest()[:16]
+        whole = hashlib.sha256(b"".join(part.digest for part in self._parts)).digest()
+        self._mark = _counted(len(self._parts), self._parts[0].digest) + whole[:3]
         self._patience = self._deadline = 0.0
         self._refusal = ""
 
@@ -189,7 +210,7 @@ class PayRun:
             record := read_record(self._nodes, self._key.member, part.payment_id, height, self._deadline)
         ):
             return
-        is_same_list = len(self._parts) == 1 or record.nonce.startswith(self._nonce[:MARK_BYTES].hex())
+        is_same_list = len(self._parts) == 1 or record.nonce.startswith(self._mark.hex())
         if (record.digest, len(record.calls)) != (part.digest.hex(), len(part.calls)) or not is_same_list:
             raise Refused(PROBLEM + "payment-id-reused", f"{part.payment_id!r} has been used for other calls")
         part.outcomes = record.calls
@@ -209,7 +230,7 @@ class PayRun:
                 part.expires, part.tag, nonce = (
                     height + LIFETIME_BLOCKS,
                     tag,
-                    self._nonce[: 16 - len(tag)] + tag,
+                    self._mark + os.urandom(8 - len(tag)) + tag,
                 )
                 part.body = self._key.sign_envelope(
                     part.calls, self._chain_id, part.expires, nonce, part.payment_id

@@ -3,11 +3,12 @@
 //! The list is cut into envelopes. The first has the id itself, and envelope `n` has `ID#n`. The ledger runs each call under
 //! such an id once, so an envelope may be signed afresh at any time, and all progress is read from the ledger.
 //!
-//! In a list that has been edited, rows may have moved to another envelope. So every nonce begins with a hash of the whole
-//! list, and no later envelope is sent until the record of the first shows that hash.
+//! In a list that has been edited, rows may have moved to another envelope. So every nonce begins with a [`Mark`] of the
+//! whole list, and no later envelope is sent until the record of the first shows it. The rest of a nonce is random, or a
+//! payee could test guesses of the other rows against its call's id.
 
 use crate::{Client, Error, Nodes, Tip, payment::MemberKey};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{
     ops::Range,
@@ -17,7 +18,7 @@ use std::{
     },
 };
 use stepwise_types::{
-    Envelope, Hash, Height, Nonce, NonceTag, PublicKey, Signing, Transaction,
+    Envelope, Hash, Height, Nonce, PublicKey, Signing, Transaction,
     api::{Cause, Fate, PaymentRecord, Problem, TransactionStatus, Unsigned},
     limits::{MAX_ENVELOPE_BYTES, MAX_ENVELOPE_CALLS, MAX_PAYMENT_ID_BYTES, PROMISED_EXPIRY},
 };
@@ -36,8 +37,21 @@ const WINDOW: (u64, u64) = (MAX_ENVELOPE_CALLS as u64, 400_000);
 const IDLE_BLOCKS: Height = 3;
 const LONGEST_BLOCKS: Height = 10;
 
-/// The start of a nonce that a tag leaves as it is.
-const MARK_BYTES: usize = size_of::<Nonce>() - size_of::<NonceTag>();
+/// The number of a list's envelopes in two bytes, three that tell this from another client's nonce, and three of the
+/// list's hash.
+type Mark = [u8; 8];
+
+/// The start of that, for a list whose first envelope has this digest.
+fn counted(envelopes: u16, first: &Hash) -> [u8; 5] {
+    let ([high, low], Hash([a, b, c, ..])) =
+        (envelopes.to_be_bytes(), Hash::of_parts(&[&envelopes.to_be_bytes(), &first.0]));
+    [high, low, a, b, c]
+}
+
+/// The id of the envelope at this place in a list.
+fn part_id(payment_id: &str, place: usize) -> String {
+    if place == 0 { payment_id.to_owned() } else { format!("{payment_id}#{place}") }
+}
 
 /// Why a run has ended before every call had an outcome.
 #[derive(Debug, thiserror::Error)]
@@ -64,7 +78,7 @@ pub struct PayRun<'a> {
     key: &'a MemberKey,
     calls: &'a [String],
     parts: Vec<Part>,
-    nonce: Nonce,
+    mark: Mark,
     /// The outcome of each call that the deciding nodes have shown.
     pub outcomes: Vec<Option<TransactionStatus>>,
 }
@@ -99,7 +113,7 @@ impl<'a> PayRun<'a> {
                 bytes <= ROOM_BYTES
             };
             let count = calls[start..].iter().take(MAX_ENVELOPE_CALLS).take_while(fits).count().max(1);
-            let id = if start == 0 { payment_id.to_owned() } else { format!("{payment_id}#{}", parts.len()) };
+            let id = part_id(payment_id, parts.len());
             ensure!(
                 id.len() <= MAX_PAYMENT_ID_BYTES,
                 "so many calls need a shorter payment id, to which `#N` can be added"
@@ -112,13 +126,9 @@ impl<'a> PayRun<'a> {
         }
         ensure!(!parts.is_empty(), "there is no call to send");
         let whole = Hash::of_parts(&Vec::from_iter(parts.iter().map(|part| &part.digest.0[..])));
-        Ok(Self {
-            key,
-            calls,
-            parts,
-            nonce: Nonce(whole.0.as_chunks().0[0]),
-            outcomes: vec![None; calls.len()],
-        })
+        let envelopes = parts.len().try_into().context("the list is too long; split it")?;
+        let ([a, b, c, d, e], Hash([x, y, z, ..])) = (counted(envelopes, &parts[0].digest), whole);
+        Ok(Self { key, calls, parts, mark: [a, b, c, d, e, x, y, z], outcomes: vec![None; calls.len()] })
     }
 
     /// Sends what has not run, until every call has an outcome. The patience of `nodes` starts anew whenever one gets its
@@ -175,12 +185,14 @@ impl<'a> PayRun<'a> {
     }
 
     fn envelope(&self, part: &Part, tip: Tip) -> Arc<Envelope> {
+        let mut nonce: [u8; 16] = rand::random();
+        nonce[..size_of::<Mark>()].copy_from_slice(&self.mark);
         let (expires, id) = (tip.height.saturating_add(PROMISED_EXPIRY), Some(part.payment_id.clone()));
         Envelope::new(
             self.key.member,
             None,
             expires,
-            self.nonce.after(tip.void),
+            Nonce(nonce).after(tip.void),
             id,
             &self.calls[part.rows.clone()],
         )
@@ -220,7 +232,7 @@ impl<'a> PayRun<'a> {
         let must_match = self.parts.len() > 1;
         for (index, record) in records {
             let (Some(record), part) = (record, &mut self.parts[index]) else { continue };
-            let is_same_list = !must_match || record.nonce.0[..MARK_BYTES] == self.nonce.0[..MARK_BYTES];
+            let is_same_list = !must_match || record.nonce.0.starts_with(&self.mark);
             if (record.digest, record.calls.len()) != (part.digest, part.rows.len()) || !is_same_list {
                 return Err(Stop::Reused(part.payment_id.clone()));
             }
@@ -299,6 +311,25 @@ impl Post {
 }
 
 impl Nodes {
+    /// The outcome of each call under a payment id, with those of a list's later envelopes. An envelope of which nothing
+    /// has run stands as one call without an outcome.
+    pub async fn paid(
+        &self,
+        tip: Tip,
+        member: PublicKey,
+        id: &str,
+    ) -> Result<Vec<Option<TransactionStatus>>, Error> {
+        let Some(first) = self.payment_record(tip, member, id).await? else { return Ok(vec![None]) };
+        let envelopes = u16::from_be_bytes(first.nonce.0.as_chunks().0[0]);
+        let is_list = first.nonce.0.starts_with(&counted(envelopes, &first.digest));
+        let ask = async |place| {
+            let record = self.renewed().payment_record(tip, member, &part_id(id, place)).await?;
+            Ok::<_, Error>(record.map_or(vec![None], |it| it.calls))
+        };
+        let later = stream::iter(1..if is_list { envelopes.into() } else { 1 }).map(ask).buffered(AT_ONCE);
+        Ok([first.calls, later.try_concat().await?].concat())
+    }
+
     /// What has run under a member's payment id, at `tip` or later. It counts once the deciding nodes give the same.
     pub async fn payment_record(
         &self,

@@ -96,7 +96,7 @@ impl Sending<'_> {
     }
 }
 
-/// Shows the record of one payment id.
+/// Shows what has run under a payment id, which may be a whole file's.
 pub async fn status(
     connection: &Connection,
     member: PublicKey,
@@ -108,14 +108,14 @@ pub async fn status(
     let (nodes, began) = (connection.for_reading()?, std::time::Instant::now());
     let outcomes = loop {
         let nodes = nodes.renewed();
-        let record = nodes.payment_record(nodes.tip(|_| true).await?, member, payment_id).await?;
-        let outcomes = record.map_or(vec![None], |it| it.calls);
+        let outcomes = nodes.paid(nodes.tip(|_| true).await?, member, payment_id).await?;
         if outcomes.iter().all(Option::is_some) || began.elapsed() >= wait {
             break outcomes;
         }
         tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     };
-    Report::of(payment_id, member, 1.., outcomes).show(output, "")
+    Report::of(payment_id, member, 1.., outcomes)
+        .show(output, ", where an envelope of which nothing has run counts as one")
 }
 
 impl<'a> Report<'a> {
