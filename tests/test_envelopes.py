@@ -88,6 +88,14 @@ def test_of_rivals_under_one_id_each_call_runs_once_or_fails(shared_devnet):
     assert malformed == "failed" and bank.received(height + 1) in (1, 10)
 
 
+def test_the_id_of_an_envelope_of_several_calls_is_not_called_unknown(shared_devnet):
+    bank = Bank(shared_devnet, "several")
+    sent = bank.post([calls.transfer(bank.account, "several", 1)] * 2, "several/1")
+    assert bank.outcome(sent["calls"][0])["status"] == "succeeded"
+    asked = attempt("tx", "status", sent["id"], "--node", shared_devnet.apis[0])
+    assert asked.returncode == 4 and "an envelope of several calls" in asked.stderr
+
+
 def test_a_suspended_call_says_why_it_waits_and_holds_back_no_other(shared_devnet):
     bank = Bank(shared_devnet, "waiting")
     shared_devnet.run("upgrade", "suspend", "--kind=transfer", "--key=net/operators")
@@ -103,6 +111,9 @@ def test_a_suspended_call_says_why_it_waits_and_holds_back_no_other(shared_devne
         asked = json.loads(fetch(f"{shared_devnet.apis[0]}/v1/outcome?call=0", body.encode()))
         status = json.loads(fetch(f"{shared_devnet.apis[0]}/v1/transactions/{asked['id']}"))
         assert (status["status"], status["reason"]) == ("pending", "held")
+        (file := shared_devnet.folder / "mixed.jsonl").write_text("\n".join(texts))
+        stalled = attempt(*bank.send("--file", file, "--payment-id=mixed", "--timeout=10s"))
+        assert stalled.returncode == 4 and "payment 1 is pending" in stalled.stderr
     finally:
         shared_devnet.run("upgrade", "lift", "--kind=transfer", "--key=net/operators")
     assert all(isinstance(it.outcome, Succeeded) for it in bank.client.pay(bank.key, texts, "mixed"))

@@ -152,10 +152,11 @@ impl<'a> PayRun<'a> {
         let block = status.rules.capacity.unwrap_or(0).saturating_mul(status.block_time_ms) / 1000;
         let window = block.saturating_mul(WINDOW_BLOCKS).clamp(WINDOW.0, WINDOW.1) as usize;
         let (post, mut left, mut moved_at) = (Post::new(&nodes, chain_id), usize::MAX, tip.height);
+        let mut refusal = None;
         loop {
             let open = self.parts.iter().map(|part| part.open).sum();
             if std::mem::replace(&mut left, open) > open {
-                (nodes, moved_at) = (nodes.renewed(), tip.height);
+                (nodes, moved_at, refusal) = (nodes.renewed(), tip.height, None);
                 progress(self.calls.len() - open);
             }
             if open == 0 {
@@ -163,7 +164,7 @@ impl<'a> PayRun<'a> {
             }
             let due = self.sign_due(tip, window, moved_at).map_err(Stop::Unknown)?;
             let sent = stream::iter(&due).map(|call| post.send(call, tip.height)).buffered(AT_ONCE);
-            let refusal = sent.fold(None, async |last, sent| sent.err().or(last)).await;
+            refusal = sent.fold(refusal, async |last, sent| sent.err().or(last)).await;
             let next = async {
                 nodes.reach(tip.height + 1).await?;
                 // The deciding nodes then show that block, so one node's word for it is enough here.
@@ -172,11 +173,23 @@ impl<'a> PayRun<'a> {
                 let sent = self.parts.iter().enumerate().filter(|(_, part)| part.sent.is_some());
                 self.learn(&nodes, tip, Vec::from_iter(sent.map(|(index, _)| index))).await
             };
-            next.await.map_err(|stop| match (stop, refusal) {
-                (Stop::Unknown(_), Some(refusal)) => refusal.into(),
-                (stop, _) => stop,
-            })?;
+            if let Err(stop) = next.await {
+                let Stop::Unknown(error) = stop else { return Err(stop) };
+                let reason = self.reason(&nodes, chain_id).await.map(anyhow::Error::msg);
+                return Err(Stop::Unknown(reason.or(refusal.map(Into::into)).unwrap_or(error)));
+            }
         }
+    }
+
+    /// What a node says that the first call without an outcome waits for.
+    async fn reason(&self, nodes: &Nodes, chain_id: Hash) -> Option<String> {
+        let part = self.parts.iter().find(|part| part.sent.is_some())?;
+        let index = self.outcomes[part.rows.clone()].iter().position(Option::is_none)?;
+        let id = part.sent.as_ref()?.0.envelope()?.call_id(&chain_id, index);
+        let asked = nodes.clients().iter().map(|client| client.transaction(&id, std::time::Duration::ZERO));
+        let reason =
+            futures::future::join_all(asked).await.into_iter().find_map(|status| status.ok()?.reason)?;
+        Some(format!("payment {} is pending: {reason}", part.rows.start + index + 1))
     }
 
     /// Whether the ledger has the record of the first envelope, which ties the id to this list.

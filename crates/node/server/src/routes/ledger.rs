@@ -56,6 +56,11 @@ pub async fn transaction(
 ) -> Result<Json<TransactionStatus>, Refusal> {
     app.reach(min_height).await?;
     let look = || Ok::<_, Refusal>(views::transaction(id, app.node.transaction(&id)?));
+    if look()?.status == Fate::Unknown && names_envelope(&app, viewer, &id).await? {
+        let detail =
+            "this is the id of an envelope of several calls, which may have run; ask for each call's id";
+        return Err(extract::malformed(detail).into());
+    }
     let settled = app.until(wait.deadline(), || Ok(Some(look()?).filter(|it| it.status.is_final()))).await?;
     let status = settled.map_or_else(look, Ok)?;
     let mut status = match viewer.member() {
@@ -69,6 +74,18 @@ pub async fn transaction(
         (status.reason, status.expected_height) = (Some(reason), height.map(|it| it.max(next)));
     }
     Ok(Json(status))
+}
+
+/// Whether the viewer may know of a first call under this envelope's id. No block lists such an id, so `unknown` would
+/// lead a client to a search that finds nothing.
+async fn names_envelope(app: &App, viewer: Viewer, id: &Hash) -> Result<bool, Refusal> {
+    let first = stepwise_types::call_id(id, 0, 2);
+    let status = views::transaction(first, app.node.transaction(&first)?);
+    Ok(Fate::Unknown
+        != match viewer.member() {
+            Some(member) => app.own_status(member, status).await?.status,
+            None => status.status,
+        })
 }
 
 /// Ask what became of a payment, whichever start it was signed with
