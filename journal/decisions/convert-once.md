@@ -41,8 +41,8 @@ Protocol 6 ran twice, and protocol 5 once in between, so this is short of three 
 
 It is the conversion's weight over 32, which is 0.25 ms a step on the minimum machine. Work that the block does itself weighs twice its conversion.
 
-**A chunk that builds a register still stores its run in the block,** at 5 to 9 ms a step, on one core. Half of that is the merge of its sorted parts. I first weighed it at half of its conversion, which was too little, and it is now three quarters.
-So 85 such steps fit a block, and v4 needs 14 blocks for its headers however fast the machines are. I also first charged that for entries, which feed no register, and lost five blocks. Whole registers, below, remove the run.
+**A chunk that makes runs stores them in the block,** at 5 to 9 ms a step, on one core. Half of that is the merge of its sorted parts. I first weighed it at half of its conversion, which was too little, and it is now three quarters.
+So 85 such steps fit a block, and v4 needed 14 blocks for its headers however fast the machines were. I also first charged that for entries, which feed no register, and lost five blocks. Whole registers, below, remove the run.
 
 ## An exact reach
 
@@ -63,7 +63,41 @@ A reach says what a stager has done, and some work in its span is of a kind that
 |---|---|
 | None | Dear steps overrun in that model. Real adoption does not depend on the module, but it does on the disk |
 | Three slots of the slowest validator's staging | About 450 steps on the bad day, so v2 needs three blocks and the fold five |
-| That, or what would have filled a quarter of the budget at the speed of its last splice | **Taken.** Each validator says its own figure. Only block H is held to the three slots |
+| That, or what would have filled a quarter of the budget at the speed of its last splice. Each validator says its own figure | On 60 machines with all staged, six blocks took 135 steps each in 31 to 67 ms, and H to F was 66 s. I take it that a crashed validator's first figure stood for ten blocks, from a rate that levelling had diluted |
+| The same among those who are present, by the largest splice so far, with a rate of conversions alone | **Taken.** Only block H is held to the three slots |
+
+In that run a restarted validator also held the cursor for three blocks, since one that was behind counted as having nothing. It now says how far its saved work goes.
+
+## Whole registers
+
+Under protocol 6 no conversion stores its cells. After the last item the sweep goes through the keys of the new registers, and lays their true cells over what calls have added since H. A chunk weighs by its cells, and is one splice.
+
+The stager counts one fixed version of the ledger, in which an old record counts as its conversion. It takes converted records from the stretches, and sorts with the runs and the merge of older protocols, in a tree of its own.
+Before H that count follows the records that blocks change. From H on, *the count less the stored cells* is constant, so it follows the stored cells alone. The state names the ledger's root before H, and a count is used only if it has come by way of that root.
+
+| Option | Verdict |
+|---|---|
+| Spill the cells that staging gives anyway, with each block's corrections | It saves a scan. But a conversion on access that the stager misses leaves a wrong index with sound hashes. Not built |
+| Count only after the last item | The count would lie between H and F, which for v4 is most of what the runs cost. It remains for folds, whose large accounts have no new header sooner, and for a stager that began late |
+| Adopt the index while it is merged | Calls' changes then lie among the merged keys, which makes each step of the merge a random write. Not built |
+| Whole registers beside a new pot | No count gives what was given, so both ways would run in one migration. Such an upgrade keeps the runs |
+
+`upgrade_blocks --notice 20`, on 20 million `standin` accounts with 19,800 calls a block, two quiet cores and files in memory. It ran once, and has no cap on a splice, so a node needs a block more.
+
+| | v2 | The fold | v4 | v4 with runs, from H |
+|---|---|---|---|---|
+| Blocks from H to F | 1 | 1 | **2** | 13 |
+| The longest splice, ms | 67 | 170 | **51** | 1,089 |
+| The stager from the upload on, with levelling, core-s | 39 | 79 | 103 | 89, with no levelling |
+
+So whole registers remove no work: they move all of it before H. Converting took about 3.5 slots, and the count about 4.7, where I had guessed 2. Its profile is flat. **The notice must allow for it,** or it lands between H and F.
+The commit after a splice of a whole ledger took 713 to 853 ms in all three, which I did not trace.
+
+A node without a count scans all records for each such chunk, in memory for about eight million cells besides the chunk's own. `verify` pays that too. If the count is late, the cursor stands at the last item until it is whole.
+
+## Not built: reports in blocks
+
+Reports still go over the pace link, and the cursor's bound is no rule of validity. So a liar can still slow the sweep to a sixth, and a lying leader is stopped only by withheld first votes. Newcomers needed no such rule: they report on that link too.
 
 ## Tried and dropped
 
@@ -94,15 +128,6 @@ A position names keys, and a chunk's result depends on its end alone. So all tha
 - The trial follows the stager's position by ranges of accounts, and checks its output in place of converting. *Ready* still needs every item. A stretch that did not fit is converted, checked and dropped.
 - A unit that fails, or is cured, in the notice enters or leaves the list of those left. A fold leaves large accounts out until H, since one transfer voids a job.
 - Memory: a step has 256 groups of about 150 bytes, which would be 8 GB for 900 GB. Groups only bound the units that a block weighs at a chunk's edge. So keep one for each stretch in memory, and the rest in the staged files.
-
-### Whole registers
-
-Calls already add their differences to a register that is being built. So what is missing is always the same set: the cells of the converted records, which is *the recount of all records less the stored cells*. That does not change with calls, and any node can compute it from any state after the last item.
-
-- Under protocol 6 chunks then store no runs, except gifts to pots, which no recount can give. The stager spills each stretch's sorted cells to its files, with a block's corrections, and merges them by ranges of cell keys, on all cores, in bounded memory.
-- After the last item the sweep has a leg of cell keys in place of `Merging`. Its chunk ends at a cell's key, weighs by its cells, and is one splice. Levelling adds what calls have added since, as `StagedMerge::on` does.
-- A node that lacks the sorted cells recounts. That is one scan for the whole leg and not for each chunk, so it needs a stager, also in the offline tools. It waits like any node that was away.
-- Building the register before H, and levelling it by subtracting a changed unit's old cells, gave the real roots in the spike.
 
 ### What stays after H
 

@@ -35,10 +35,14 @@ The new builds also have the new pace and pool, so the gain is not this change's
 - **"A read that does not wait asks for its own bytes."** Once it misses two neighbours, the kernel reads ahead. Random reads of 41 MB took 244 MB from the device, and 44 MB if `posix_fadvise` came first.
 - **"With payments' reads gone, a block is off the disk."** See below.
 
-## Open: adoption still reads the disk
+## Adoption read the disk
 
-The slow blocks above spent their time in the sweep, 1.6 to 5.1 s of a budget of 2 s, and not in calls. **That is worse than 0.8.0,** which starved payments but nearly kept its budget. These runs adopted in one splice, at the block. The likely cause is that payments' reads keep the stager from bringing its stretches level. The block then does that itself, one cold read after another.
-Two cures are left to try: levelling that never gives way to those reads, and a reach that counts only level stretches.
+The slow blocks above spent their time in the sweep, 1.6 to 5.1 s of a budget of 2 s, and not in calls. **That was worse than 0.8.0,** which starved payments but nearly kept its budget. These runs adopted in one splice, at the block. The likely cause is that payments' reads keep the stager from bringing its stretches level. The block then does that itself, one cold read after another.
+
+Two cures are in. Levelling no longer gives way to those reads. And a report ends at the stretch in which the block would have corrected 256 units, which it finds by comparing trees.
+Counting only wholly level stretches was dropped unbuilt: the stager sees only committed states, so the cursor would stand whenever finality lags.
+
+`a_chunk_that_keeps_to_the_report_leaves_levelling_to_the_time_between_blocks` counts the bytes read. **The runs above were not repeated.** A splice still reads the pages at each stretch's edges, which only [its cap](convert-once.md#an-exact-reach) bounds.
 
 Followers and replaying validators hear of no calls beforehand, and still read inside the block.
 

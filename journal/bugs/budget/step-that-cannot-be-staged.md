@@ -17,6 +17,8 @@ Below protocol 5 a large account's job goes before the retry, and while both wai
 Blocks still delete cells themselves, and merge them under [a ceiling that may cut a step short](merge-under-a-low-ceiling.md), but no module runs for that.
 The simulator charges those steps like conversions. So with its drawn costs, seed 0 of `features` still passes the budget, by up to 85 ms, in two blocks for which nothing was staged.
 
+From protocol 6 on a new index or sum [leaves no runs to delete](../../decisions/convert-once.md#whole-registers). A retired register, and the runs of a pot, still go in steps that no stager takes.
+
 **Cost.** The retry may begin a block after the repair.
 
 **Tests.** `a_very_expensive_retry_of_parked_items_fits_the_budget` and `the_retry_of_parked_items_is_staged`. What is left is `known_issue_a_very_dear_step_that_deletes_an_index_fits_the_budget`.

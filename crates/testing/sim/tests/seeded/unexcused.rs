@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 use stepwise_producer::Effort;
-use stepwise_sim::cluster::{BLOCK_TIME, genesis_of, simulate_from};
+use stepwise_sim::cluster::{BLOCK_TIME, genesis_of, simulate_unprepared};
 use stepwise_sim::{Character, Costs, Fault, Migration, Record, Scenario, Workload, check, simulate};
 use stepwise_types::{Protocol, governance::Ceiling};
 
@@ -91,11 +91,22 @@ fn a_validator_at_half_speed_keeps_its_budget_after_a_late_block() {
     }
 }
 
-/// Unstaged, one step takes the whole budget. Every conversion is staged, and the deletion of an index is not.
+/// What it deletes are the runs of a new index, which protocol 6 does not make. A retired index goes the same way in all.
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_a_very_dear_step_that_deletes_an_index_fits_the_budget() {
-    let usual = calm(0);
+    very_dear_steps_build_an_index(Protocol::numbered(5).unwrap());
+}
+
+#[test]
+fn very_dear_steps_that_build_an_index_whole_fit_the_budget() {
+    very_dear_steps_build_an_index(Protocol::newest());
+}
+
+/// Unstaged, one step takes the whole budget. Every conversion is staged, and no deletion is.
+fn very_dear_steps_build_an_index(protocol: Protocol) {
+    let mut usual = calm(0);
+    usual.params.protocol = protocol;
     let budget = usual.params.budget();
     let record = simulate(Scenario {
         workloads: vec![Workload::Schedules(Ceiling::default()), Workload::ExpiringHolds],
@@ -111,10 +122,9 @@ fn known_issue_a_very_dear_step_that_deletes_an_index_fits_the_budget() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_slow_newcomer_keeps_its_budget_in_a_migration() {
+fn a_slow_newcomer_keeps_its_budget_in_a_migration() {
     const STEP_WEIGHT: u32 = 30_000;
-    simulate_from(
+    simulate_unprepared(
         genesis_of(6000, 6_000_000, STEP_WEIGHT.into()),
         Protocol::newest(),
         4,
@@ -136,10 +146,7 @@ fn known_issue_a_slow_newcomer_keeps_its_budget_in_a_migration() {
             for height in enactment..enactment + 10 {
                 cluster.until("it had the block", || cluster.held(newcomer) > height).await;
                 let work = cluster.node(newcomer).work(height).unwrap();
-                assert!(
-                    work.total() + work.recovery <= cluster.genesis.params.budget(),
-                    "known issue: {work:?}"
-                );
+                assert!(work.total() + work.recovery <= cluster.genesis.params.budget(), "{work:?}");
             }
         },
     );

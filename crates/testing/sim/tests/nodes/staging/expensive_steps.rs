@@ -182,8 +182,12 @@ fn damage_after_a_report(check_longest: fn(Duration)) {
         model(cluster, &[3], HALF_SPEED, 6);
         cluster.reach(enactment + 6, ALL).await;
         cluster.node(3).stored().await;
+        let size = |name: &String| cluster.sites[3].folders.state.open(name).unwrap().size().unwrap();
+        let committed = Vec::from_iter(segments(cluster).into_iter().map(|name| (size(&name), name)));
         cluster.pass(BLOCK_TIME * 5 / 6).await;
-        assert!(segments(cluster).iter().rev().any(|newest| damage(cluster, newest)));
+        // Only what was written since that commit is sure to be no part of the state.
+        let has_grown = |name: &&String| !committed.contains(&(size(name), name.to_string()));
+        assert!(segments(cluster).iter().rev().filter(has_grown).any(|newest| damage(cluster, newest)));
         assert!(works(cluster, 3, enactment..enactment + 7).all(|work| work.total() <= BUDGET));
         check_longest(catches_up(cluster, 0, enactment + 7).await);
     });
