@@ -131,7 +131,7 @@ impl Store {
     fn recover(disk: Arc<dyn Disk>, lock: DiskLock) -> Result<Self> {
         let manifest = latest_manifest(&*disk, true)?;
         let mut segments = open_segments(&*disk, &manifest, true)?;
-        let saved = Found::in_folder(&*disk, manifest.has_tiles, &mut segments)?;
+        let saved = Found::in_folder(&*disk, &mut segments)?;
         // A killed writer may have renamed this manifest without syncing the folder. It must be
         // durable before anyone relies on it, and before the older one's files are removed.
         disk.sync()?;

@@ -27,8 +27,14 @@ use stepwise_types::encode;
 pub const SAVED_NAME: &str = "staged";
 const MAGIC: &[u8] = b"stepwise-staged-v1";
 
-type Tops = [Option<(Summary, Location)>; Range::ALL.len()];
 type Opened = BTreeMap<u32, Arc<dyn DiskFile>>;
+
+/// A tree that is on disk.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Tops {
+    has_tiles: bool,
+    tops: [Option<(Summary, Location)>; Range::ALL.len()],
+}
 
 /// The ledger of a commit. Its segments keep their names for as long as it is held, whatever later commits use.
 #[derive(Clone)]
@@ -62,7 +68,6 @@ pub struct Saved {
 /// What the file holds, between [`MAGIC`] and a CRC-32.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Index {
-    has_tiles: bool,
     segments: BTreeMap<u32, Named>,
     bases: Vec<(Tops, BTreeSet<u32>)>,
     excerpts: Vec<Entry>,
@@ -126,7 +131,7 @@ impl Store {
         let (disk, earlier) = (&*self.shared.disk, self.shared.saved.lock().sizes.clone());
         let present =
             BTreeSet::from_iter(disk.list()?.iter().filter_map(|it| super::segment::file_number(it)));
-        let mut index = Index { has_tiles: self.latest().0.has_tiles, note, ..Index::default() };
+        let mut index = Index { note, ..Index::default() };
         let (mut bases, mut all) = (Vec::<Base>::new(), Seal::default());
         for SavedExcerpt { excerpt, seal, base } in &excerpts {
             let base = base.as_ref().map(|base| {
@@ -235,14 +240,14 @@ impl Store {
         };
         let bases = Vec::from_iter(index.bases.iter().map(|(tops, numbers)| {
             let files = Files::new(open(&mut numbers.iter())?, Cache::off());
-            Some(self.hold(Tree { tops: stored_tops(tops.clone(), &files), ..tree.clone() }, numbers.clone()))
+            Some(self.hold(tops.open(&files, &tree), numbers.clone()))
         }));
         let excerpts = index.excerpts.iter().map(|Entry { tops, spans, segments, base }| {
             let base = base.map_or(Some(None), |base| bases.get(base as usize)?.clone().map(Some))?;
             let (segments, mut seal) = (open(&mut segments.iter())?, Seal::default());
             segments.iter().for_each(|(number, _)| seal.include(&pins[number]));
             let files = Files::pinning(segments, Cache::off(), seal.clone());
-            let tree = Tree { tops: stored_tops(tops.clone(), &files), ..tree.clone() };
+            let tree = tops.open(&files, &tree);
             Some(SavedExcerpt {
                 excerpt: Excerpt { tree, spans: spans.clone(), borrowed: BTreeMap::new() },
                 seal,
@@ -251,6 +256,13 @@ impl Store {
         });
         let (excerpts, sizes) = (excerpts.collect(), index.sizes());
         *self.shared.saved.lock() = Saved { excerpts, note: index.note.into(), sizes };
+    }
+}
+
+impl Tops {
+    /// The tree, in the store of `any` other.
+    fn open(&self, files: &Arc<Files>, any: &Tree) -> Tree {
+        Tree { tops: stored_tops(self.tops.clone(), files), has_tiles: self.has_tiles, ..any.clone() }
     }
 }
 
@@ -269,8 +281,8 @@ impl Index {
 
 impl Found {
     /// Reads the index, and has the latest commit's `segments` include the later bytes that it names.
-    pub fn in_folder(disk: &dyn Disk, has_tiles: bool, segments: &mut Segments) -> Result<Self> {
-        let Some(index) = Index::load(disk).filter(|index| index.has_tiles == has_tiles) else {
+    pub fn in_folder(disk: &dyn Disk, segments: &mut Segments) -> Result<Self> {
+        let Some(index) = Index::load(disk) else {
             remove(disk, SAVED_NAME)?;
             return Ok(Self::default());
         };
@@ -307,8 +319,8 @@ impl Found {
 }
 
 fn tops_of(tree: &Tree) -> Result<Tops> {
-    let mut tops = Tops::default();
-    for (top, link) in tops.iter_mut().zip(&tree.tops) {
+    let mut tops = Tops { has_tiles: tree.has_tiles, ..Tops::default() };
+    for (top, link) in tops.tops.iter_mut().zip(&tree.tops) {
         if let Some(link) = link {
             let location =
                 link.location().ok_or_else(|| Fault::Misuse("only a written tree can be saved".into()))?;

@@ -41,6 +41,8 @@ impl Store {
         let converted = self.converted(&old);
         drop(old);
         if let Ok(Some(converted)) = converted {
+            // A block would have to make each of its leaves anew.
+            self.forget_saved()?;
             self.commit(&converted, &note)?;
         } else if self.shared.spooled.is_empty() {
             return Ok(false);
