@@ -217,6 +217,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [trial-of-the-promises-under-protocol-6.md](decisions/trial-of-the-promises-under-protocol-6.md) | A trial of the promises under protocol 6 |
 | [trial-of-an-own-ledger.md](decisions/trial-of-an-own-ledger.md) | `upgrade run` survived a kill in every step, and its folder keeps too much after a stop |
 | [trial-of-the-promises-with-tiles.md](decisions/trial-of-the-promises-with-tiles.md) | Clients' records under faults, and in an update from 0.8.0, with tiles and reservations |
+| [trial-of-saved-staging-and-the-splice.md](decisions/trial-of-saved-staging-and-the-splice.md) | Clients' records while staged work is killed, damaged and put back |
 
 ## Changed tests
 
