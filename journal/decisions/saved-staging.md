@@ -53,6 +53,9 @@ At first the stager and the trial shared the cores. **On 60 machines the trial t
 A ledger that does not fit in memory would then be read twice. So the stager follows each of the trial's sixteen lanes at a distance of about 500 MB, while the kernel should still have those pages. A smaller ledger's lanes never get that far ahead.
 A test shows that those stretches join up. The reads that this saves were not measured.
 
+Even then the half-speed host spent 88 core-s on its trial and did not finish, where 35 had been enough. By the code, the shadow run had a quarter of each piece's weight and one step at least, and its weight takes four times as long as the scan's.
+A slow machine's pieces shrink, so that step could be most of each. The shadow run now earns a thirty-second of the scan's weight until the scan is complete. That cause was not confirmed by a profile, and the cure was not timed.
+
 ## Wrong guesses
 
 - **Holding a base's file names looked free.** The old ledger's files then outlived the checkpoint after F, and the next commit removed them, in 718 ms. The stager now removes what it lets go of. That was not timed again.

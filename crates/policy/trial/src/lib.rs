@@ -33,6 +33,10 @@ const LARGEST_PIECE: u64 = 128 * SMALLEST_PIECE;
 /// Pieces take from once to twice this. A block that arrives shares its cores for so long, and each gap costs about 2 ms.
 const PIECE_TIME: Duration = Duration::from_millis(40);
 
+/// Readiness waits for the full trial, so the shadow run gets this part of its weight meanwhile. That is about an eighth of its
+/// time, since a unit of the shadow run's weight takes four times as long.
+const SHADOW_PART: u64 = 32;
+
 /// One node's trial of one pending upgrade.
 pub struct Trial {
     candidate: Candidate,
@@ -41,6 +45,8 @@ pub struct Trial {
     /// The weight of the next piece.
     piece: u64,
     shadow: Option<Shadow>,
+    /// The weight that the full trial owes the shadow run.
+    owed: u64,
 }
 
 impl Trial {
@@ -52,7 +58,8 @@ impl Trial {
             candidate.unchecked_return(state)?.into_iter().for_each(|finding| log.add(finding));
         }
         let lanes = log.cursors.iter().map(|it| Lane::at(state.tree(), it)).collect::<Result<_, _>>()?;
-        let mut trial = Self { candidate, log, lanes, piece: SMALLEST_PIECE, shadow: None };
+        let mut trial =
+            Self { candidate, log, lanes, piece: SMALLEST_PIECE, shadow: None, owed: shadow::STEP_WEIGHT };
         trial.count_items(state);
         Ok(trial)
     }
@@ -77,7 +84,9 @@ impl Trial {
     /// Tries some more items of the `latest` state, on the threads of the current pool. One of those meanwhile
     /// repeats calls, if any wait.
     pub fn convert_some(&mut self, latest: &State) -> Result<(), Fault> {
-        let Self { candidate, log, lanes, piece, shadow } = self;
+        let Self { candidate, log, lanes, piece, shadow, owed } = self;
+        let steps = if shadow.is_some() { *owed / shadow::STEP_WEIGHT } else { 0 };
+        *owed = (*owed - steps * shadow::STEP_WEIGHT).min(shadow::STEP_WEIGHT) + *piece / SHADOW_PART;
         let mut cursors = log.cursors;
         let mut open =
             Vec::from_iter(lanes.iter_mut().zip(&mut cursors).map(|(it, at)| (it.claim(at), it, at)));
@@ -89,7 +98,7 @@ impl Trial {
             lane.step(candidate, latest.tree(), cursor, weight as u64)
         };
         let (shadowed, steps) = rayon::join(
-            || Self::repeat(shadow, candidate, log, *piece / 4),
+            || Self::repeat(shadow, candidate, log, steps),
             || open.into_par_iter().with_max_len(1).map(step).collect::<Result<Vec<_>, _>>(),
         );
         for Step { items, findings } in shadowed.and(steps)? {
@@ -140,17 +149,17 @@ impl Trial {
 
     /// Repeats a few hundred more calls of that block.
     pub fn shadow_some(&mut self) -> Result<(), Fault> {
-        Self::repeat(&mut self.shadow, &self.candidate, &mut self.log, 0)
+        Self::repeat(&mut self.shadow, &self.candidate, &mut self.log, 1)
     }
 
-    /// Takes one step of the shadow run, or as many as fit the `weight`.
+    /// Takes up to so many steps of the shadow run.
     fn repeat(
         shadow: &mut Option<Shadow>,
         candidate: &Candidate,
         log: &mut Log,
-        weight: u64,
+        steps: u64,
     ) -> Result<(), Fault> {
-        for _ in 0..(weight / shadow::STEP_WEIGHT).max(1) {
+        for _ in 0..steps {
             let Some(mut begun) = shadow.take() else { break };
             *shadow = (!begun.step(candidate, log)?).then_some(begun);
         }
