@@ -216,6 +216,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [trial-of-archives-and-corrections.md](decisions/trial-of-archives-and-corrections.md) | A trial of the one archive, of corrections beside payments, and of foundings |
 | [trial-of-the-promises-under-protocol-6.md](decisions/trial-of-the-promises-under-protocol-6.md) | A trial of the promises under protocol 6 |
 | [trial-of-an-own-ledger.md](decisions/trial-of-an-own-ledger.md) | `upgrade run` survived a kill in every step, and its folder keeps too much after a stop |
+| [second-trial-of-an-own-ledger.md](decisions/second-trial-of-an-own-ledger.md) | On a founded network, an upgrade takes a third of the commands of 0.8.0, and the founding 70% |
 | [trial-of-the-promises-with-tiles.md](decisions/trial-of-the-promises-with-tiles.md) | Clients' records under faults, and in an update from 0.8.0, with tiles and reservations |
 | [trial-of-saved-staging-and-the-splice.md](decisions/trial-of-saved-staging-and-the-splice.md) | Clients' records while staged work is killed, damaged and put back |
 
