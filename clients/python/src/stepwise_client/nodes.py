@@ -345,7 +345,9 @@ class Nodes:
         while time.monotonic() < deadline:
             latest: list[T] = []
             for node, answer in self._round(unless_resting, parse, deadline, may_stand_alone):
-                unconfirmed.pop(node, None)
+                # A request that the deadline has cut short says nothing new about its node.
+                if time.monotonic() < deadline:
+                    unconfirmed.pop(node, None)
                 if isinstance(answer, Refused):
                     alike = refusing.setdefault((answer.type, answer.kept_height), set())
                     alike.add(node)
