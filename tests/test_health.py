@@ -3,6 +3,7 @@
 import json
 import os
 import resource
+import signal
 import time
 from contextlib import ExitStack, closing
 
@@ -71,6 +72,17 @@ def test_a_frozen_validator_is_not_counted_until_it_wakes(devnet):
         return voters and not voters["not_voting"] and voters["may_stop"]
 
     devnet.status_when("it to be counted again", is_counted)
+
+
+def test_devnet_up_starts_a_node_that_was_still_ending(devnet):
+    manifest, pid = devnet.folder / "net/devnet.json", devnet.pids[3]
+    os.kill(pid, signal.SIGSTOP)
+    written = manifest.stat().st_mtime_ns
+    with running([PROGRAM, "devnet", "up", "--dir=net"], devnet.folder / "up.log", cwd=devnet.folder) as up:
+        eventually("its look at the nodes", lambda: manifest.stat().st_mtime_ns != written)
+        os.kill(pid, signal.SIGKILL)
+        assert up.wait() == 0
+    assert fetch(f"{devnet.apis[3]}/readyz") and json.loads(manifest.read_text())["nodes"][3]["pid"] != pid
 
 
 def test_two_operators_cannot_both_get_leave_to_stop_and_a_stranger_cannot_ask(devnet):

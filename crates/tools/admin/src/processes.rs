@@ -41,15 +41,26 @@ impl Processes {
     /// Runs `program node` for each of `nodes` that is not running.
     pub fn start(nodes: &mut [Validator], program: &Path, lifetime: Lifetime) -> Result<Self> {
         let mut started = Self::default();
+        started.add(nodes, program, lifetime).map(|()| started)
+    }
+
+    /// Starts those of `nodes` that are not running now.
+    pub fn add(&mut self, nodes: &mut [Validator], program: &Path, lifetime: Lifetime) -> Result<()> {
         for (index, node) in nodes.iter_mut().enumerate() {
             node.pid = running_pid(&node.home)?;
             if node.pid.is_none() {
                 let child = node.spawn(program, lifetime)?;
                 node.pid = Some(child.id());
-                started.0.push((index, child));
+                self.0.push((index, child));
             }
         }
-        Ok(started)
+        Ok(())
+    }
+
+    /// The homes of those `nodes` that were running already.
+    pub fn found_running(&self, nodes: &[Validator]) -> Vec<PathBuf> {
+        let others = nodes.iter().enumerate().filter(|(index, _)| self.0.iter().all(|own| own.0 != *index));
+        others.map(|(_, node)| node.home.clone()).collect()
     }
 
     /// Waits until `check` passes for each of `nodes`, which may take them `extra` time after their start.

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, future::join_all};
 use std::{
     future::pending,
-    path::Path,
+    path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 use stepwise_admin::{
@@ -26,16 +26,31 @@ impl Devnet {
         let joins_others = !self.running()?.is_empty();
         let mut started = Processes::start(&mut self.nodes, program, lifetime)?;
         self.save()?;
+        let mut found = started.found_running(&self.nodes);
         if self.rival.is_some() {
             started.release();
             self.settle_seat(program).await?;
         }
-        let is_ready = async |_, client: &Client| {
-            client.ready().await?;
-            ensure!(client.status().await?.chain_id == self.chain_id, "another chain's node has its port");
-            Ok(())
+        let ready = loop {
+            // A node that has just been killed seems to run until its process is gone.
+            let has_ended = |home: &PathBuf| matches!(running_pid(home), Ok(None));
+            let is_ready = async |_, client: &Client| {
+                if !found.iter().any(has_ended) {
+                    client.ready().await?;
+                    ensure!(
+                        client.status().await?.chain_id == self.chain_id,
+                        "another chain's node has its port"
+                    );
+                }
+                Ok(())
+            };
+            let ready = started.await_each(&self.nodes, self.params.block_time() * 5, is_ready).await;
+            if ready.is_err() || found.extract_if(.., |home| has_ended(home)).count() == 0 {
+                break ready;
+            }
+            started.add(&mut self.nodes, program, lifetime)?;
+            self.save()?;
         };
-        let ready = started.await_each(&self.nodes, self.params.block_time() * 5, is_ready).await;
         // A running network needs the new ones, whichever node has failed.
         if lifetime == Lifetime::Detached && (ready.is_ok() || joins_others) {
             started.release();
