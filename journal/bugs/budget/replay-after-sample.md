@@ -12,3 +12,4 @@ We infer that their answers, and the checks of those that came, still take the c
 **What is left is a stalled machine.** A replayed block has the same limit of weight as any other, whoever was present, and the minimum machine is timed with every signature unchecked. So a replay can overrun only if something takes over half of that machine, and the sample no longer runs beside a block.
 
 **Tests.** `a_sample_of_the_state_leaves_no_request_open` covers the fix. `a_replayed_block_keeps_the_budget_unless_its_machine_stalls_beyond_the_margin` shows both sides of the margin in the pace's model.
+The bug stays open, as `known_issue_a_replayed_block_keeps_the_budget_beside_the_other_work_of_a_return`, until a bad day shows a return with no such overrun. The cause was never profiled.

@@ -57,6 +57,8 @@ fn a_sound_upgrade_passes_on_every_item_and_every_call() {
         [("marrow-v2", Mode::Final), ("marrow-v2", Mode::Provisional), ("marrow-v3", Mode::Final)]
     {
         let mut chain = chain_before(name, &accounts(500, 2500));
+        // One block must hold all the calls.
+        assert_eq!(chain.decide(Action::BlockWeight(100_000_000)), None);
         authorize(&mut chain, name, |terms| Upgrade { mode, ..terms });
         let mut trial = new_trial(&chain);
         convert_all(&mut trial, &chain);

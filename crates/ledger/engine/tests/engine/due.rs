@@ -131,7 +131,7 @@ fn failing_calls_get_one_try_in_a_block_and_hold_up_nothing() {
 fn scheduled_calls_in_a_migration_equal_the_offline_run() {
     assert_eq!(merges_in_a_migration(5, 60), 9);
     // A merge's entries weigh more here, so two in a block need a larger share.
-    assert!(merges_in_a_migration(6, 300) >= 9);
+    assert_eq!(merges_in_a_migration(6, 300), 9);
 }
 
 /// Gives the merges that ran before the migration's end.

@@ -81,14 +81,14 @@ fn dear_calls_that_blocks_carry_are_not_refused() {
 #[test]
 fn bytes_are_bounded() {
     // The second is the largest block that can be chosen.
-    for (transfers, mib) in [(150_000, 512..=512), (400_000, 1100..=1200)] {
+    for (transfers, mib, slack) in [(150_000, 512..=512, 101_000), (400_000, 1100..=1200, 201_000)] {
         let mut queue = queue();
         queue.expect(BlockSize { validators: 4, ..blocks_of(transfers) });
         for number in 0..6400 {
             queue.insert(sized(number as u8, number, 50, 100_000));
         }
         let stepwise_types::api::PoolTotals { bytes, limit_bytes, .. } = queue.totals();
-        assert!((limit_bytes..=limit_bytes + 201_000).contains(&bytes), "{bytes} of {limit_bytes}");
+        assert!((limit_bytes..=limit_bytes + slack).contains(&bytes), "{bytes} of {limit_bytes}");
         assert!(mib.contains(&(limit_bytes >> 20)), "{limit_bytes}");
     }
 }

@@ -1,6 +1,6 @@
 //! What runs on many machines showed. That of `crowd.py` has one modelled machine for every ten of its validators.
 
-use super::check;
+use super::{check, play};
 
 /// The model has no connections. So it takes from that run how much more a call costs on the slowest machines while
 /// 250 peers connect to each validator.
@@ -23,4 +23,18 @@ fn a_replayed_block_keeps_the_budget_unless_its_machine_stalls_beyond_the_margin
             "warm 12 {calls} \n set 3 away call_us={call_us} \n warm 1 {calls} \n expect replay_percent={percent}"
         ));
     }
+}
+
+/// The model has no downloads either. On the bad day, a call cost five times as much in a few replayed blocks.
+#[test]
+#[should_panic(expected = "known issue: replay-after-sample")]
+fn known_issue_a_replayed_block_keeps_the_budget_beside_the_other_work_of_a_return() {
+    let replay = |call_us| {
+        format!(
+            "warm 12 20000 \n set 3 away call_us={call_us} \n warm 1 20000 \n expect replay_percent=..100"
+        )
+    };
+    check(&replay(20));
+    let played = play(&replay(100));
+    assert!(!played.contains("BROKEN"), "known issue: replay-after-sample: {played}");
 }

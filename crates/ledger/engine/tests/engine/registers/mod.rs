@@ -6,7 +6,7 @@ mod whole;
 
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
-use stepwise_engine::{QueryError, Stager, registers::is_gift_record};
+use stepwise_engine::{Proposal, QueryError, Stager, registers::is_gift_record};
 use stepwise_fixtures::{
     ledger::{Chain, approvals},
     tally::*,
@@ -40,7 +40,10 @@ impl Run {
 
     fn on(protocol: u32, registers: &[u8]) -> Self {
         let first = Tally::new(1, registers);
-        let chain = Chain::of_code_on(protocol, &first.code());
+        let mut params = *Chain::on_protocol(protocol, &[]).state.params();
+        // The honest weight of 80 calls needs more room.
+        params.block_weight *= if params.protocol.rules().unwrap().weighs_honestly { 5 } else { 1 };
+        let chain = Chain::found(&first.code(), &[], params);
         let mut run = Self {
             stager: Stager::new(chain.store.clone()),
             chain,
@@ -48,7 +51,7 @@ impl Run {
             proposed: BTreeMap::new(),
         };
         opening()
-            .chunks(35)
+            .chunks(70)
             .for_each(|calls| assert_eq!(run.block(0, calls), vec![Outcome::Succeeded; calls.len()]));
         run
     }
@@ -108,7 +111,10 @@ impl Run {
     fn block_with(&mut self, steps: u32, messages: Vec<Message>, calls: &[Value]) -> Vec<Outcome> {
         let (transactions, before) =
             (calls.iter().map(|call| self.chain.sign(call)).collect(), self.chain.state.clone());
-        let block = ONE_THREAD.install(|| self.chain.propose(steps, messages, transactions)).block;
+        let Proposal { block, set_aside, .. } =
+            ONE_THREAD.install(|| self.chain.propose(steps, messages, transactions));
+        // A block that its weight cuts short would not run on several threads.
+        assert!(calls.len() != 80 || block.body.transactions.len() + set_aside.len() == 80);
         assert!(block.header.sweep_steps <= before.most_steps().unwrap());
         let applied = before.draft().unwrap().adopting(&self.stager).apply(&block).unwrap();
         self.chain.store.commit(applied.state.tree(), &[]).unwrap();
