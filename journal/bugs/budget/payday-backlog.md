@@ -1,4 +1,4 @@
-# A backlog never drains beside a slow validator (a limit)
+# A backlog never drains beside a slow validator (open)
 
 **This is a machine below the minimum,** since [fixed limits](../../decisions/no-forecasts.md). Blocks hold the capacity whatever one validator does. That payday needs 28,000 calls a block, which take the half-speed machine 1.84 s: no order of work fits that in half of 2 s.
 
@@ -14,4 +14,5 @@ The node chooses the first, and says so: the simulated test demands that every c
 **The simulator's payday shows the same by arithmetic.** It offers 1,200 calls in each of 12 blocks, which live for six. The last of those 14,400 runs in time only if 17 blocks hold 848 each, and 848 take the half-speed machine 678 ms of 666.
 
 **Tests.** In `sim/tests/nodes/overload/slow_validator.rs`, that payday runs three ways. With blocks that hold it, nothing expires, the half-speed machine overruns, and the others hear that it is below the minimum. With blocks that fit that machine, it keeps its budget, and only queued calls expire. A minimum machine loses neither.
-`a_backlog_drains_beside_a_machine_below_the_minimum_which_then_overruns` and `a_backlog_drains_beside_the_minimum_machine` show the same on 60 modelled machines.
+`known_issue_a_backlog_drains_beside_a_validator_at_half_speed` and `a_backlog_drains_beside_the_minimum_machine` show the same on 60 modelled machines.
+It stays open because the bad day's half-speed host is below the minimum machine at the default capacity.

@@ -1,4 +1,4 @@
-# A returning validator passes its budget in the block after it has timed a download
+# A returning validator passes its budget in the block after it has timed a download (open)
 
 **How it showed.** On [the bad day](../../decisions/bad-day.md), at `ce8c239`, validators of the returning region spent 2,831, 2,747 and 2,486 ms on a replayed block, and waited for no staging.
 One more spent 2,273 ms on a block with no steps, for a reason that is not known. Nothing waited for these blocks, and all returned in time.

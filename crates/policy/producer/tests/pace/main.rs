@@ -306,8 +306,9 @@ fn a_backlog_drains_beside_the_minimum_machine() {
 
 /// Those calls take the slowest machine 1.74 s, where the minimum machine takes 1 s. No order of them changes that.
 #[test]
-fn a_backlog_drains_beside_a_machine_below_the_minimum_which_then_overruns() {
-    assert!(!drains_within_the_budget(31));
+#[should_panic(expected = "known issue: payday-backlog")]
+fn known_issue_a_backlog_drains_beside_a_validator_at_half_speed() {
+    assert!(drains_within_the_budget(31), "known issue: payday-backlog");
 }
 
 /// Adopting a step that builds an index takes 8 ms, so such steps could fill all of a block's planned time.
