@@ -1,7 +1,7 @@
 # A trial of the promises, with saved staging and the splice
 
 Validators now convert the ledger during the notice, keep that work across kills, and adopt it in one splice. A stale tree has sound hashes, so it could finalize an old balance on every validator at once.
-A model that wrote none of that code listed the promises, recorded what clients sent and got while nodes failed, and checked the record. **It found no lost final payment, wrong answer, fork, crash or hang.** Two runs failed the rule on accepted calls, and both are traced below.
+A model that wrote none of that code listed the promises, recorded what clients sent and got while nodes failed, and checked the record. **It found no lost final payment, wrong answer, fork, crash or hang.** Three runs failed the rule on accepted calls, and are traced below.
 
 ## The promises
 
@@ -35,19 +35,22 @@ Each run goes from v1 through v2 and the fold to v4. Faults fell in the notice, 
 | 9305 | With the splice | 120,000 accounts, twice the traffic, no ceilings | 58,996 | Held |
 | 9306 | With the splice | An untried v2 that parks 26 accounts, and its repair | 23,511 | Held |
 | 9308 | With the splice | As 9304 | 17,320 | Held |
+| 9310 | With the splice | As 9302 | 29,697 | Failed the rule on accepted calls |
 
 `verify` passed in every run.
 
 ## What failed
 
-**18 calls with a 202 never ran, and the checker could not say why.** Each was only in the memory of a validator that then stopped, which the manual allows.
+**29 calls with a 202 never ran, and the checker could not say why.** Each was only in the memory of a node that then stopped, which the manual allows.
 In seed 9301, four were taken by a validator as it was cut off, and it was killed 2.5 s after the cut healed. In seed 9302, 13 were with a validator that restarted itself on a full disk, which the record does not list as a stop. A follower took the last one a second before all validators were killed.
+In seed 9310, 11 were taken by a validator and a follower just as their disks were filled. The validator halted at that block and restarted, and two more of its calls ran ten blocks late.
 
 **The status called work saved that was not.** Before the splice, v4 under a ceiling showed all staged items as `saved_items`, with no index on disk, because stretches with many cells were left out of it. With the splice the index is there.
 
 ## Not checked
 
-- The budget, since the cores were shared. 58 of 13,723 timings of a block passed it.
+- The budget, since the cores were shared. 97 of 16,320 timings of a block passed it.
+- Any build after 0e449a58.
 - Envelopes and payment ids, lying validators, more than four validators, and a witness that loses its memory.
 - An account that is parked in the fold. Seed 9306 used a faulty fold, but no hold triggered it.
 - A ledger that does not fit in memory, or a `staging_gib` that holds only part of the work.
