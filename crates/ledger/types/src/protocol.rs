@@ -301,7 +301,7 @@ const PROTOCOL_5: Rules = Rules {
 /// Not released yet, so its rules and its fingerprint may still change.
 const PROTOCOL_6: Rules = Rules {
     version: 6,
-    fingerprint: "06040b0754085fa787fd208edd7f57ddc4b00dca70198b284a25ca171b463d0d",
+    fingerprint: "57477085ee061a31ee2924fe76b9e36bb418dea7e3816f0035740ec4e1700126",
     raises_itself: true,
     has_one_payment_identity: true,
     voids_twin_calls: true,
