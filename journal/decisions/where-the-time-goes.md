@@ -106,3 +106,108 @@ In the payday no payment expired, and the slowest took 12.9 s, but **the run had
 ## With the trial first, no cap and whole registers
 
 **The questions,** written before the runs, for two networks of 60. Does v2 end within 45 s, and do the fold and `marrow-v4` get through their notice? Do blocks still take new pages? And do two cores carry 6,000 transfers a second, in envelopes, through the bad day?
+
+The build was 4d034bd4. Seeding took the first network 46 to 123 s, with a median of 71, and node46, with 71 s, ran at half speed. The second took 49 to 156 s, and node110, with the median of 70 s, ran at half speed.
+
+### To `marrow-v2`
+
+**H to F took 54 s, or 9 times its limit, and from the upload it was 259 s, or 8 times.**
+
+| Phase | Machines | Half | 90% | Last | The last three |
+|---|---|---|---|---|---|
+| Upload to a full trial | 60 | 30.8 s | 59.3 s | Never | node46, node25, node6 |
+| Upload to H = 42 | 45 | 198.7 s | 198.8 s | 199.0 s | node59, node37, node5 |
+| H to F = 50 | 45 | 48.3 s | 48.5 s | 54.0 s | node31, node37, node32 |
+| Return to level | 15 | 34.8 s | 53.2 s | 78.2 s | node25, node28, node26 |
+
+| Up to the 90% | Whose | The node computes | Other work, such as sending | Waits for the disk | Stolen | Idle | MB/s read; written; sent | Core-s each |
+|---|---|---|---|---|---|---|---|---|
+| Upload to a full trial | All | 70%: trial 39%, staging 19%, tokio-rt-worker 5%, command 5% | 11% | 1% | 7% | 11% | 3.9; 37.8; 2.5 | 116 |
+| Upload to a full trial | node46 | 40%: trial 22%, tokio-rt-worker 7%, command 7%, idle 1% | 11% | 0% | 9% | 40% | 2.8; 3.4; 2.4 | 118 |
+| Upload to H = 42 | All | 43%: trial 19%, staging 13%, command 5%, tokio-rt-worker 5% | 11% | 2% | 7% | 38% | 3.1; 19.3; 2.5 | 399 |
+| Upload to H = 42 | node46 | 41%: trial 22%, command 7%, tokio-rt-worker 7%, staging 2% | 12% | 0% | 6% | 41% | 2.1; 7.4; 2.4 | 396 |
+| H to F = 50 | All | 17%: command 6%, tokio-rt-worker 5%, staging 3%, api 1% | 10% | 7% | 8% | 59% | 16.6; 5.6; 1.9 | 94 |
+| H to F = 50 | node46 | 45%: staging 31%, tokio-rt-worker 6%, command 6%, api 1% | 10% | 0% | 2% | 43% | 0.0; 49.6; 1.8 | 94 |
+| Return to level | All | 36%: command 16%, tokio-rt-worker 10%, staging 6%, idle 2%, api 1% | 17% | 10% | 7% | 30% | 27.7; 11.2; 2.2 | 105 |
+
+| Blocks, in ms | Count | Median | p99 | Worst | Calls | Signatures | Execution | Sweep | Commit | Discarded |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Upload to H = 42 | 1492 | 656 | 1431 | 1941 | 19911 | 0 | 586 | 0 | 60 | 0 |
+| H to F = 50 | 405 | 677 | 1570 | 3755 | 19940 | 0 | 519 | 35 | 101 | 0 |
+| Return to level | 346 | 977 | 4480 | 10733 | 32413 | 0 | 726 | 0 | 108 | 0 |
+
+The largest node held 3.4 GiB, and the smallest page cache 2.3 GiB.
+
+The slowest 1% of payments took 8.7 s before H and **12.2 s** in the migration. In the payday the slowest took 13.9 s, and none expired.
+The nodes' logs have 12 block times over the budget up to F, of which 11 are replays by the returning region, and 71 in the payday.
+
+**Why the last was last: it was the slow machine, with more work than it needed.** At H all but node46 had staged everything. Its trial threads took 88 core-s without finishing, so it began to stage three blocks before H, and the others waited for it, 59% idle.
+I suspect the shadow run, whose calls are dearer without tiles. Since cf0cc2ca the scan goes before it. That is not timed.
+
+### The fold
+
+**It did not finish: 43% after 278 s, when the traffic ended, and 65% after 62 blocks.** The slowest 1% took 151 s. So `marrow-v4` and `verify` were not reached. In this table "F" is where the traffic ended.
+
+| Phase | Machines | Half | 90% | Last | The last three |
+|---|---|---|---|---|---|
+| Upload to a full trial | 60 | 80.5 s | Never | Never | node6, node10, node20 |
+| Upload to H = 108 | 45 | 198.4 s | 198.6 s | 200.1 s | node46, node10, node37 |
+| H to F = 154 | 45 | 278.1 s | 278.2 s | 279.6 s | node10, node14, node56 |
+
+| Up to the 90% | Whose | The node computes | Other work, such as sending | Waits for the disk | Stolen | Idle | MB/s read; written; sent | Core-s each |
+|---|---|---|---|---|---|---|---|---|
+| Upload to H = 108 | All | 63%: trial 36%, staging 15%, command 5%, tokio-rt-worker 4% | 11% | 11% | 10% | 6% | 12.6; 16.7; 2.4 | 396 |
+| Upload to H = 108 | node6 | 61%: trial 44%, command 6%, tokio-rt-worker 5%, staging 4%, idle 1% | 10% | 0% | 21% | 7% | 2.7; 6.8; 2.4 | 394 |
+| H to F = 154 | All | 28%: staging 13%, command 6%, tokio-rt-worker 6%, api 2% | 9% | 23% | 11% | 29% | 14.8; 7.8; 1.5 | 558 |
+| H to F = 154 | node6 | 42%: staging 23%, command 8%, tokio-rt-worker 7%, api 2% | 9% | 7% | 25% | 17% | 15.5; 14.6; 1.5 | 558 |
+
+| Blocks, in ms | Count | Median | p99 | Worst | Calls | Signatures | Execution | Sweep | Commit | Discarded |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Upload to H = 108 | 1489 | 745 | 2600 | 4113 | 20032 | 0 | 669 | 0 | 67 | 0 |
+| H to F = 154 | 2115 | 879 | 3933 | 8875 | 16128 | 0 | 730 | 37 | 71 | 0 |
+
+The largest node held 4.4 GiB, and the smallest page cache 0.3 GiB.
+
+The trials now got through, and 47 validators were ready after 24 blocks. Then two things held the fold back.
+
+- **The slow host lost half of its time to others as well,** so it ran at a quarter. It had staged almost nothing by H, its blocks took up to 4 s, and it staged for 4 core-s in 30 s. The cursor went at its pace.
+- **The others waited for the disk,** for 23% of their time. A fold rewrites every byte, so both trees are whole, and they do not fit the page cache. At H the median validator reported nothing, since it was not level.
+
+Over the whole run, none of 3,391,097 calls and 1,015,862 reads was wrong, lost or unchecked. The typical payment took 5.8 s.
+
+### The peak: 6,000 transfers a second in envelopes
+
+**Two cores do not carry it.** The capacity was 9,000, for which the product asks for three cores. The migration was at 23% after 192 s, when I ended it. I did not wait for the backlog, so **its answers are unchecked.** "F" is again where the traffic ended.
+
+| Phase | Machines | Half | 90% | Last | The last three |
+|---|---|---|---|---|---|
+| Upload to a full trial | 60 | 47.8 s | 129.0 s | Never | node101, node105, node107 |
+| Upload to H = 36 | 45 | 221.4 s | 221.5 s | 223.5 s | node101, node121, node107 |
+| H to F = 56 | 45 | 192.3 s | 192.6 s | 198.5 s | node112, node101, node110 |
+
+| Up to the 90% | Whose | The node computes | Other work, such as sending | Waits for the disk | Stolen | Idle | MB/s read; written; sent | Core-s each |
+|---|---|---|---|---|---|---|---|---|
+| Upload to a full trial | All | 60%: trial 28%, staging 13%, command 11%, tokio-rt-worker 7%, api 1% | 14% | 5% | 7% | 15% | 6.5; 26.8; 3.1 | 256 |
+| Upload to a full trial | node101 | 41%: command 24%, tokio-rt-worker 12%, trial 2%, api 1%, idle 1% | 27% | 0% | 29% | 3% | 2.4; 7.9; 2.8 | 252 |
+| Upload to H = 36 | All | 48%: trial 20%, staging 10%, command 10%, tokio-rt-worker 6%, api 1% | 13% | 5% | 7% | 28% | 5.9; 19.3; 2.8 | 443 |
+| Upload to H = 36 | node101 | 41%: command 19%, tokio-rt-worker 12%, trial 6%, api 2% | 27% | 0% | 28% | 3% | 3.0; 7.4; 2.5 | 436 |
+| H to F = 56 | All | 20%: command 6%, tokio-rt-worker 6%, staging 5%, api 1% | 10% | 6% | 9% | 55% | 6.1; 6.8; 1.4 | 386 |
+| H to F = 56 | node101 | 47%: staging 17%, tokio-rt-worker 13%, command 12%, api 4% | 24% | 1% | 25% | 3% | 6.8; 18.1; 1.4 | 379 |
+
+| Blocks, in ms | Count | Median | p99 | Worst | Calls | Signatures | Execution | Sweep | Commit | Discarded |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Upload to H = 36 | 1181 | 1479 | 5986 | 10405 | 42506 | 0 | 1291 | 0 | 159 | 0 |
+| H to F = 56 | 945 | 1471 | 4835 | 8573 | 17784 | 0 | 1300 | 49 | 102 | 0 |
+
+The largest node held 3.9 GiB, and the smallest page cache 2.4 GiB.
+
+Blocks overran from the first loaded one, at 35 µs a call in the median. Slots then stretched to 10 s, and a call took 80 µs in the backlog. node101, which took 156 s to seed, had 3% of its time idle, and could not stage.
+
+## What stands in the way
+
+| Gap | Measurement | What would close it |
+|---|---|---|
+| **A call costs 33 to 35 µs of a block on these machines,** where the default capacity needs 25, and 12.5 at half speed. It causes the payday's overruns and the peak's failure | The median blocks above. Their threads use about one core of two | On 8 GiB nearly all tiles are [evicted](memory.md), and that path is no faster than 0.8.0's. Make it so, and use both cores |
+| **The slowest validator sets H to F,** unless it has finished in the notice | 9 blocks with one machine behind. The engine alone adopts all of v2 [in one block](convert-once.md) | One conversion for the trial and the stager, and a notice that is sized for both |
+| **Both trees of a fold do not fit the page cache** | 23% of the time waiting for the disk | Level from what blocks have in memory, and keep the second tree out of the cache |
+| **The notice is 198 of the 259 s** | Half had tried everything after 31 s | It is sized for the slowest trial, so the second gap again |

@@ -21,18 +21,11 @@ fn a_listener_pauses_after_a_failed_accept_and_then_takes_the_caller() {
             std::thread::sleep(Duration::from_millis(1));
         }
         let mut listener = host.context().unwrap().bind("127.0.0.1:0".parse().unwrap()).await.unwrap();
-        let (_caller, began, has_failed) = loop {
-            let caller = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            let (usual, began) = (getrlimit(Resource::Nofile), Instant::now());
-            setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..usual }).unwrap();
-            let has_failed = listener.accept().await.is_err();
-            // The library's metrics raise the limit once, on another thread. Descriptors were then not lacking.
-            let was_limited = getrlimit(Resource::Nofile).current == Some(0);
-            setrlimit(Resource::Nofile, usual).unwrap();
-            if has_failed || was_limited {
-                break (caller, began, has_failed);
-            }
-        };
+        let _caller = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (usual, began) = (getrlimit(Resource::Nofile), Instant::now());
+        setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..usual }).unwrap();
+        let has_failed = listener.accept().await.is_err();
+        setrlimit(Resource::Nofile, usual).unwrap();
         // The library repeats it at once, which would take a whole core.
         assert!(has_failed && began.elapsed() >= Duration::from_millis(40));
         assert!(listener.accept().await.is_ok());
