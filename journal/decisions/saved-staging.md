@@ -60,6 +60,7 @@ A slow machine's pieces shrink, so that step could be most of each. The shadow r
 
 - **Holding a base's file names looked free.** The old ledger's files then outlived the checkpoint after F, and the next commit removed them, in 718 ms. The stager now removes what it lets go of. That was not timed again.
 - **The index said once for all its trees whether they had tiles.** A node that had run through the raise to protocol 6 then saved trees of pages as trees of tiles, and panicked after its second restart. The simulator found it. Each tree now says so itself, and a change of format drops the saved work.
+- **The work was saved, and the rate of staging was not.** That rate bounds a splice. In seed 11 of `migration` with local witnesses, all validators restarted with their work and no rate, and one block adopted 200 dear steps in 954 ms. The index now has the rate.
 - **The design kept the second tree's tiles on disk.** Levelling reads 21,000 of them a block, and so do payments once they are adopted. At 3,000 operations a second that is 7 s, so they must be in the page cache.
 
 ## What stands in the way

@@ -66,6 +66,10 @@ pub(crate) struct Piece {
 
 impl Staging {
     pub fn new(stager: Stager, state: &State) -> Self {
+        let params = state.params();
+        let recall =
+            |steps| Rate::recalled(params.step_weight.saturating_mul(u64::from(steps)), params.block_time());
+        let rate = stager.saved_rate().map(recall);
         let is_preparing = state.has_early_staging() || stager.holds_work();
         Self {
             stager,
@@ -74,7 +78,7 @@ impl Staging {
             is_preparing,
             failed_at: None,
             has_just_failed: false,
-            rate: Rate::default(),
+            rate: rate.unwrap_or_default(),
             saved: None,
             spent: Duration::ZERO,
         }
@@ -170,6 +174,7 @@ impl Staging {
 pub(crate) fn stage(state: &State, stager: &Stager, aim: Aim, machine: &dyn Machine) -> Piece {
     stager.set_awaited(aim.is_awaited);
     stager.set_owed(aim.owed);
+    stager.set_rate(aim.rate);
     stager.set_piece_steps(aim.rate / LEAST_PIECES);
     let (mut worked, mut steps, mut saved) =
         (Err(Fault::Inconsistent("staging met a bug".to_owned())), 0, None);

@@ -9,7 +9,15 @@ pub struct Rate {
     time: Duration,
 }
 
+/// An earlier process's rate counts as this part of a slot, so that the first piece outweighs it.
+const RECALLED_PART: u32 = 64;
+
 impl Rate {
+    /// That of an earlier process, which staged this `weight` in a `slot`.
+    pub fn recalled(weight: u64, slot: Duration) -> Self {
+        Self { weight: weight.div_ceil(RECALLED_PART.into()), time: slot / RECALLED_PART }
+    }
+
     /// Notes a staged piece. Those from before the last `slot` of staging fade away.
     pub fn observe(&mut self, weight: u64, time: Duration, slot: Duration) {
         if self.time > slot {

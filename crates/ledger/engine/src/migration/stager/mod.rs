@@ -53,6 +53,7 @@ struct Shared {
     is_awaited: AtomicBool,
     owed: AtomicU32,
     piece_steps: AtomicU32,
+    rate: AtomicU32,
     /// Whether the last piece was one of the census.
     has_just_counted: AtomicBool,
 }
@@ -123,6 +124,7 @@ impl Stager {
             is_awaited: AtomicBool::new(false),
             owed: AtomicU32::new(0),
             piece_steps: AtomicU32::new(u32::MAX),
+            rate: AtomicU32::new(u32::MAX),
             has_just_counted: AtomicBool::new(false),
         }))
     }
@@ -171,6 +173,7 @@ impl Stager {
         let is_unlocked = state.system().pending.as_ref().is_some_and(|it| state.height() < it.deadline);
         work.tried = self.0.tried.load_full().filter(|_| is_unlocked);
         (work.is_awaited, work.owed) = (is_awaited, owed);
+        work.table.rate = Some(self.0.rate.load(Relaxed)).filter(|rate| *rate < u32::MAX);
         (work.piece_steps, work.block_waits) =
             (self.0.piece_steps.load(Relaxed), self.0.is_awaited.load(Relaxed));
         let worked = work.piece(state, migration, units, shelf);
@@ -274,6 +277,16 @@ impl Stager {
     /// Says how many steps the next block may take even if they are not staged here. So many go first, as if it waited.
     pub fn set_owed(&self, steps: u32) {
         self.0.owed.store(steps, Relaxed);
+    }
+
+    /// Says how many steps the node stages in a slot, or the highest value if it has timed none. That is saved with the work.
+    pub fn set_rate(&self, steps: u32) {
+        self.0.rate.store(steps, Relaxed);
+    }
+
+    /// That rate when it last saved. A process that resumes the work may never stage a step of its own to time.
+    pub fn saved_rate(&self) -> Option<u32> {
+        self.0.shelf.saved.load().rate
     }
 
     /// Says how many steps a piece may have, so that dear ones do not reach blocks in lumps.

@@ -21,6 +21,7 @@ const MOST_CELL_BYTES: u64 = 64 << 10;
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Note<'a> {
     terms: Option<Terms>,
+    rate: Option<u32>,
     stretches: Vec<StretchNote<'a>>,
     count: Option<CountNote>,
     jobs: Vec<JobNote>,
@@ -54,8 +55,13 @@ impl Table {
 
     /// Makes it durable, and gives the size of the index. Its turns are those of the accounts in `tree`.
     pub(super) fn save(&self, store: &Store, tree: &Tree) -> Result<u64, Fault> {
-        let mut note =
-            Note { terms: self.terms.clone(), stretches: Vec::new(), count: None, jobs: Vec::new() };
+        let mut note = Note {
+            terms: self.terms.clone(),
+            rate: self.rate,
+            stretches: Vec::new(),
+            count: None,
+            jobs: Vec::new(),
+        };
         let mut excerpts = Vec::new();
         for it in self.saved_stretches() {
             excerpts.push(SavedExcerpt {
@@ -97,7 +103,7 @@ impl Table {
     /// What is left of the table that `store` has saved, for a node that goes on from `state`.
     pub(super) fn saved_in(store: &Store, state: &State) -> Option<Self> {
         let Saved { excerpts, note, .. } = store.saved();
-        let (Note { terms, stretches, count, jobs }, mut excerpts) =
+        let (Note { terms, rate, stretches, count, jobs }, mut excerpts) =
             (borsh::from_slice(&note).ok()?, excerpts.into_iter());
         let stretches = stretches.into_iter().zip(excerpts.by_ref()).filter_map(|(note, saved)| {
             let SavedExcerpt { excerpt, seal, base } = saved?;
@@ -117,7 +123,7 @@ impl Table {
                 first_bytes: note.first_bytes,
             }))
         });
-        let mut table = Self { terms, stretches: stretches.collect(), ..Self::default() };
+        let mut table = Self { terms, rate, stretches: stretches.collect(), ..Self::default() };
         table.count = count.and_then(|note| Count::saved(note, excerpts.next()??)).map(Arc::new);
         // Until then a call may change the account.
         let is_open = state.next_system().is_ok_and(|system| system.open_migration().is_some());

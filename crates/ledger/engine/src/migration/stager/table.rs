@@ -36,6 +36,8 @@ pub(super) struct Terms {
 #[derive(Clone, Default)]
 pub(crate) struct Table {
     pub(super) terms: Option<Terms>,
+    /// The steps that the node staged in a slot, if it had timed any.
+    pub(super) rate: Option<u32>,
     /// In the order of the sweep. There is a gap where one was lost.
     pub(super) stretches: Vec<Arc<Stretch>>,
     /// By the key of the account's header.
