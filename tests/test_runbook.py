@@ -98,6 +98,9 @@ def test_a_mistake_stops_it_before_any_motion_and_an_ended_motion_is_drafted_aga
     assert (progress(network)["drafted"], len(progress(network)["stops"])) == (None, 4)
     kill_at(network, line(network, "marrow-v2", "--height=+6000", *ALL), "== step 9 of")
     assert network.run("upgrade", "status")["pending"]["terms"]["height"] > 6000
+    other = ["--code", RUNTIMES / "faulty/marrow-v2-wrong.wasm", "--height=+9000", "--out=other.json"]
+    drafted = attempt("upgrade", "propose", *other, "--node", network.apis[0], cwd=network.folder)
+    assert "it would have no effect: an upgrade at height" in drafted.stderr, drafted.stderr
 
 
 def test_an_offline_signer_can_accept_a_rollback(tmp_path):
@@ -118,6 +121,7 @@ def test_too_few_ready_validators_are_a_no_go_while_there_is_time_to_cancel(netw
     stop(network.homes[3])
     ended = attempt(*line(network, "marrow-v2", "--at-least=4", *ALL), cwd=network.folder)
     assert (ended.returncode, "upgrade cancel" in ended.stderr) == (3, True), ended.stderr
+    assert "next: the upgrade starts if a quorum is ready" in ended.stderr, ended.stderr
     assert "No-go. 3 of 4 validators are ready, and 4 must be" in progress(network)["stops"][0][1]["result"]
 
 

@@ -52,6 +52,18 @@ The founding cannot reach half by this route, since each operator needs a card, 
 6. The run prints `decide by height 143`, and the offline `approve` prints `decide by height 172, and at least the notice period before 173`, without the period. The trial of 0.8.0 found this too.
 7. The report lists stops by step and not by time, and does not say which module each was about. An auditor sees `STOPPED` under the hash of the module that passed.
 
+## What was fixed
+
+| Bug | Fix |
+|---|---|
+| 1 | A draft of an upgrade gets the same warning as a call that would have no effect. It is not refused, since the pending one may end before the signatures are in |
+| 2 | The signer's check skipped the comparison of exported fields unless the motion was provisional. That is now part of the one review that every command runs, so a final upgrade to a module with an inverse compiles both modules once more |
+| 4 | A stop in step 7 says when the upgrade starts or lapses, and names `upgrade cancel`. The objection is still cut |
+| 5 | The verdict cannot tell a repair from another upgrade, so repairs moved from its facts to its advice, which step 7 does not print |
+| 7 | Each stop records its module. Those of earlier modules come first, by time, under their own hashes |
+
+Bugs 3 and 6 and the cut objection are known issues.
+
 ## Not tried
 
 A fold, a return, a repair, `--at`, an audit from an archive, faults of nodes, a withdrawn certificate, the rotation of the access log, and more than one machine.

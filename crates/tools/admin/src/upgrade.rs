@@ -103,6 +103,9 @@ pub async fn foreseen_refusal(nodes: &Nodes, chain: &Governance, action: &Action
             let mut asked = FuturesUnordered::from_iter(nodes.clients().iter().map(|it| it.refusal_of(call)));
             asked.by_ref().filter_map(|answer| std::future::ready(answer.ok())).next().await?
         }
+        Action::Upgrade(_) => {
+            chain.pending.as_ref().map(|it| in_words(Reason::Pending.with(&[&it.terms.height])))
+        }
         Action::Lift(_) if chain.held_calls.is_none() => Some("no calls are suspended".to_owned()),
         _ => None,
     }

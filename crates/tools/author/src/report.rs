@@ -101,7 +101,7 @@ impl Report {
             self.replaces = Some(Replaced { name, code_hash, has_schema });
         }
         self.review = Some(review(old, &self.code).map_err(Refused)?);
-        Ok(())
+        old.map_or(Ok(()), |old| self.review_way_back(old))
     }
 
     /// Checks that it can follow a module whose migration has finished, and reviews it.
@@ -151,8 +151,8 @@ impl Report {
         refuse("the module fails its own examples", self.review.iter().flat_map(|review| &review.failed))
     }
 
-    /// After a review, finds out whether a return to `old` could change a field unseen. It compiles both modules again.
-    pub fn review_way_back(&mut self, old: &[u8]) -> Result<(), Refused> {
+    /// Finds out whether a return to `old` could change a field unseen. It compiles both modules again.
+    fn review_way_back(&mut self, old: &[u8]) -> Result<(), Refused> {
         if self.reverts && self.converts_from == Some(crate::check(old).map_err(Refused)?.layout) {
             let unchecked = stepwise_offline::unchecked_return(old, &self.code);
             self.one_way = unchecked.map_err(|why| Refused(why.to_string()))?;
@@ -170,8 +170,7 @@ impl Report {
         let mut effect = chain.effect(&self.manifest).map_err(Refused)?;
         effect.extend(chain.loss_of_way_back(&self.manifest).map(|warning| format!("\n{warning}")));
         self.effect = Some(effect);
-        self.review(Some(old))?;
-        self.review_way_back(old)
+        self.review(Some(old))
     }
 
     fn write_way_back(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -155,8 +155,8 @@ impl PendingUpgrade {
                 // No trial begins after the short check has failed.
                 return Vec::new();
             }
-            let detail = "No full trial has begun. A repair is tried only on the parked items.";
-            return vec![self.caution(detail, "For a repair, rely on `stepwise rehearse`. Otherwise wait.")];
+            let remedy = "Wait for it. A repair gets none, so for that rely on `stepwise rehearse`.";
+            return vec![self.caution("No full trial has begun.", remedy)];
         };
         let complete = told.iter().filter(|it| it.complete).count();
         let items = format!("Validators known to have tried every item: {complete}.");
@@ -248,6 +248,12 @@ mod tests {
         });
         assert_eq!(verdict.signal, Signal::NoGo);
         assert!(verdict.reasons.iter().all(|it| it.next_step == Some(CURE_OR_CANCEL)), "{verdict:?}");
+    }
+
+    #[test]
+    fn the_facts_before_a_trial_name_no_repair() {
+        let verdict = verdict_after(None, |it| it.validators.iter_mut().for_each(|it| it.trial = None));
+        assert_eq!(verdict.reasons[0].detail, "No full trial has begun.");
     }
 
     #[test]

@@ -69,11 +69,14 @@ pub struct Ending {
     pub time: String,
     /// What came of it.
     pub result: String,
+    /// The module that the step was done for.
+    pub module: Option<Hash>,
 }
 
 impl Ending {
-    fn now(result: String) -> Self {
-        Self { time: humantime::format_rfc3339_seconds(SystemTime::now()).to_string(), result }
+    fn now(result: String, aim: &Aim) -> Self {
+        let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+        Self { time, result, module: Some(aim.code_hash) }
     }
 }
 
@@ -157,12 +160,12 @@ impl Progress {
 
     /// Notes that a step is done.
     pub fn finish(&mut self, step: Step, result: String) {
-        self.steps.insert(step, Ending::now(result));
+        self.steps.insert(step, Ending::now(result, &self.aim));
     }
 
     /// Notes that it has stopped the command.
     pub fn stop(&mut self, step: Step, cause: String) {
-        self.stops.push((step, Ending::now(cause)));
+        self.stops.push((step, Ending::now(cause, &self.aim)));
     }
 
     /// Has this step and the later ones done again.
@@ -214,19 +217,26 @@ impl Progress {
 
 impl fmt::Display for Progress {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (name, hash) in [
-            ("chain ", self.chain_id),
-            ("module", Some(self.aim.code_hash)),
-            ("motion", self.drafted.map(|it| it.motion)),
-        ] {
-            hash.iter().try_for_each(|hash| writeln!(f, "{name}  {hash}"))?;
+        let own = self.aim.code_hash;
+        let module_of = |(_, ending): &(Step, Ending)| ending.module.unwrap_or(own);
+        let stopped = |(step, Ending { time, result, .. }): &(Step, Ending)| {
+            format!("{time}  {:<18}  STOPPED: {result}", Step::ALL[*step as usize].1)
+        };
+        self.chain_id.iter().try_for_each(|chain| writeln!(f, "chain   {chain}"))?;
+        for stops in self.stops.chunk_by(|a, b| module_of(a) == module_of(b)) {
+            if module_of(&stops[0]) != own {
+                writeln!(f, "earlier module, given up  {}", module_of(&stops[0]))?;
+                stops.iter().try_for_each(|stop| writeln!(f, "{}", stopped(stop)))?;
+            }
         }
+        writeln!(f, "module  {own}")?;
+        self.drafted.iter().try_for_each(|it| writeln!(f, "motion  {}", it.motion))?;
         self.accepted.iter().try_for_each(|kind| writeln!(f, "accepted  {kind}"))?;
         for (step, name) in Step::ALL {
-            for (_, Ending { time, result }) in self.stops.iter().filter(|(stopped, _)| *stopped == step) {
-                writeln!(f, "{time}  {name:<18}  STOPPED: {result}")?;
+            for stop in self.stops.iter().filter(|stop| stop.0 == step && module_of(stop) == own) {
+                writeln!(f, "{}", stopped(stop))?;
             }
-            if let Some(Ending { time, result }) = self.steps.get(&step) {
+            if let Some(Ending { time, result, .. }) = self.steps.get(&step) {
                 writeln!(f, "{time}  {name:<18}  {result}")?;
             }
         }
@@ -354,6 +364,20 @@ mod tests {
         let conflicts = |aim: Aim| progress.conflict(&aim).is_some();
         assert!([aim(first, false), aim(second, true), slow, at("--height 10")].into_iter().all(conflicts));
         assert!(![aim(second, false), at("--height +5"), at("--height 9")].into_iter().any(conflicts));
+    }
+
+    #[test]
+    fn each_stop_is_reported_once_under_its_own_module() {
+        let (mut progress, [faulty, mended]) = (Progress::default(), [b"1", b"2"].map(|it| Hash::of(it)));
+        for (code_hash, step) in [(faulty, Step::Rehearsal), (mended, Step::Check)] {
+            progress.aim_at(Aim { code_hash, ..Aim::default() });
+            progress.stop(step, format!("cause {code_hash}"));
+        }
+        let report = progress.to_string();
+        assert_eq!(report.lines().count(), 4, "{report}");
+        for (line, hash) in report.lines().zip([faulty, faulty, mended, mended]) {
+            assert!(line.ends_with(&hash.to_string()), "{report}");
+        }
     }
 
     #[test]

@@ -262,11 +262,9 @@ impl Check {
         chain: Option<&Governance>,
     ) -> Result<(), Refused> {
         new.review(old)?;
-        let opens_way_back = terms.mode == Mode::Provisional && !terms.skip_trial;
-        old.filter(|_| opens_way_back).map_or(Ok(()), |old| new.review_way_back(old))?;
         new.accepted.clone_from(&self.accept);
         note(&new);
-        if opens_way_back {
+        if terms.mode == Mode::Provisional && !terms.skip_trial {
             new.way_back_holds()?;
         }
         // Only the chain knows its past modules, so an offline signer has to say it.

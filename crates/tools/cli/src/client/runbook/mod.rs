@@ -202,7 +202,14 @@ impl Run {
                 "if the audit failed, read report.txt and \"When something goes wrong\" in the runbook, and do not \
                  confirm the upgrade. Run this again to repeat the audit"
             }
-            _ => "the motion stands, and the chain goes on with it. Deal with the cause, and run this again",
+            Some(Step::Readiness) => {
+                "the upgrade starts if a quorum is ready at its lock height, and lapses otherwise. Cure the cause and \
+                 run this again, or withdraw it before that height with `stepwise upgrade cancel`"
+            }
+            _ => {
+                "the motion stands, and `stepwise upgrade status` says what comes of it. Deal with the cause, and run \
+                 this again"
+            }
         }
     }
 }
