@@ -415,6 +415,16 @@ def test_an_expiry_and_an_unreadable_list_are_notices_and_fail_node_ready(net, w
     finally:
         path.write_bytes(before)
 
+    def serves_a_valid_certificate():
+        net._pools.clear()
+        try:
+            net.ask("bank", "/v1/genesis", url=net.urls[1])
+        except urllib3.exceptions.SSLError:
+            return False
+        return True
+
+    eventually("the restored certificate", serves_a_valid_certificate)
+
 
 def test_an_unreadable_list_sends_clients_to_another_node(net, withdrawn):
     withdrawn.write_text("-----BEGIN")

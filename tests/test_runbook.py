@@ -98,8 +98,21 @@ def test_a_mistake_stops_it_before_any_motion_and_an_ended_motion_is_drafted_aga
     assert (progress(network)["drafted"], len(progress(network)["stops"])) == (None, 4)
     kill_at(network, line(network, "marrow-v2", "--height=+6000", *ALL), "== step 9 of")
     assert network.run("upgrade", "status")["pending"]["terms"]["height"] > 6000
-    other = ["--code", RUNTIMES / "faulty/marrow-v2-wrong.wasm", "--height=+9000", "--out=other.json"]
-    drafted = attempt("upgrade", "propose", *other, "--node", network.apis[0], cwd=network.folder)
+
+
+def test_a_signer_hears_of_a_missing_way_back_and_a_drafter_of_a_pending_upgrade(network):
+    sound, old, bare = RUNTIMES / "marrow-v2.wasm", RUNTIMES / "marrow-v1.wasm", network.folder / "bare.wasm"
+    bare.write_bytes(sound.read_bytes().replace(b"stepwise-schema", b"unknown-section"))
+    network.run("upgrade", "propose", "--code", sound, "--height=+5000", *ALL)
+    modules, node = ["--code", bare, "--against", old], f"--node={network.apis[0]}"
+    drafted = attempt(
+        "upgrade", "propose", *modules, "--height=+9000", "--out=p.json", node, cwd=network.folder
+    )
+    key = ["--key=net/operators/0.key", "--out=approval.json"]
+    signed = attempt("upgrade", "approve", "p.json", *modules, *key, cwd=network.folder)
+    assert (drafted.returncode, signed.returncode) == (0, 0), (drafted.stderr, signed.stderr)
+    for text in [attempt("runtime", "check", bare, "--against", old).stdout, drafted.stderr, signed.stderr]:
+        assert "with no way back: the module has no schema" in text, text
     assert "it would have no effect: an upgrade at height" in drafted.stderr, drafted.stderr
 
 
