@@ -162,6 +162,7 @@ impl Work {
         let mut piece =
             Piece { work: self, units, height, held, base, shelf, group_weight, weight: 0, bytes: 0 };
         let is_levelling = match due.is_empty() {
+            false if left == 0 && piece.owes_steps(state, migration)? => false,
             false => piece.level(state.tree(), &due, left).map(|()| true)?,
             true => piece.level_count(migration, left)?,
         };
@@ -299,6 +300,17 @@ impl Piece<'_> {
             stretch.groups.iter_mut().for_each(|group| group.redone = 0);
         }
         Ok(stretch)
+    }
+
+    /// Whether steps that the next block needs are missing, and may be staged. A block can level what it adopts, so those go first.
+    fn owes_steps(&self, state: &State, migration: &Migration) -> Result<bool, Fault> {
+        if !self.work.is_awaited {
+            return Ok(false);
+        }
+        let (table, rules) = (&self.work.table, state.next_system()?.rules());
+        let frontier = Frontier::of(table, state.tree(), (migration, rules), self.units, u64::MAX)?;
+        Ok(matches!(frontier.gap, Some(Gap::Turn { .. } | Gap::Stretch(_)))
+            && frontier.steps(migration, self.units.step_weight) < self.work.owed)
     }
 
     /// Fills the first gaps, as far as the bounds allow. Says whether it did nothing.
