@@ -23,7 +23,7 @@ Paths leave out `crates/` and the group's folder. A source file stands for its i
 | Test, without its prefix | Verdict |
 |---|---|
 | `operators_get_all_the_time_to_sign_...`, `a_run_goes_on_without_the_provisional_option_...`, `a_run_audits_an_upgrade_on_nodes_that_prune`, `a_run_does_not_ignore_another_height` | They pass with the same steps. The last now demands a refusal, where either that or the new height would do |
-| `a_valid_block_holds_no_more_than_the_capacity`, `a_validator_that_restarts_after_its_report_...`, `a_block_fits_the_budget_after_damage_...`, `load_does_not_excuse_a_download_...`, `a_check_fails_an_archive_that_ends_after_...` | They pass with the same assertions |
+| `a_valid_block_holds_no_more_than_the_capacity`, `a_validator_that_restarts_after_its_report_...`, `load_does_not_excuse_a_download_...`, `a_check_fails_an_archive_that_ends_after_...` | They pass with the same assertions |
 | `a_stores_own_commit_spoils_nothing_that_is_staged` | It passes by holding the base, as the stager now does, and also demands that nothing is copied |
 | `nothing_accepted_expires_while_blocks_hold_a_fifth_of_their_limit` | Allowed, by the meaning of a 202. The fuse is the same, but the leader now takes reserved calls beyond it, so blocks hold more than the name says. `a_leaders_fuse_keeps_out_no_call_with_a_reserved_place` shows that of the real leader |
 | `a_backlog_drains_beside_a_validator_at_half_speed` | A limit, which the minimum machine allows: the modelled one needs 1.74 s where the minimum needs 1 s. The test demands the overrun. **That holds only if the bad day's half-speed host is above the minimum,** which no test can show |

@@ -66,7 +66,9 @@ A reach says what a stager has done, and some work in its span is of a kind that
 | That, or what would have filled a quarter of the budget at the speed of its last splice. Each validator says its own figure | On 60 machines with all staged, six blocks took 135 steps each in 31 to 67 ms, and H to F was 66 s. I take it that a crashed validator's first figure stood for ten blocks, from a rate that levelling had diluted |
 | The same among those who are present, by the largest splice so far, with a rate of conversions alone | **Taken.** Only block H is held to the three slots |
 
-In that run a restarted validator also held the cursor for three blocks, since one that was behind counted as having nothing. It now says how far its saved work goes.
+After a blackout nobody has timed anything, and in seed 11 one splice then took 886 ms of 666. Such a splice now has 32 steps.
+
+In the run on 60 machines a restarted validator also held the cursor for three blocks, since one that was behind counted as having nothing. It now says how far its saved work goes.
 
 ## Whole registers
 

@@ -22,7 +22,7 @@ pub struct Staging {
     failed_at: Option<Duration>,
     /// Whether its last piece failed.
     has_just_failed: bool,
-    rate: Rate,
+    pub rate: Rate,
     /// Where its saved work ended after the last piece, once one has run in a migration.
     pub saved: Option<Position>,
     /// The processor time that it has taken since the last commit.

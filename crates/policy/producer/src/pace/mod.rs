@@ -38,10 +38,13 @@ pub fn sweep_fuse(params: &Params) -> Duration {
 const SPLICED_SLOTS: u32 = 3;
 
 /// The most steps that a node takes in one splice, if it stages so many in a slot and its `last` splice had these steps and
-/// this time. A block's weight bounds them too, but not if steps cost far more than they weigh.
-pub fn most_spliced(rate: u32, last: (u32, Duration), params: &Params) -> u32 {
-    let shown = (u128::from(last.0) * sweep_fuse(params).as_nanos()).checked_div(last.1.as_nanos());
-    rate.saturating_mul(SPLICED_SLOTS).max(shown.unwrap_or(0).try_into().unwrap_or(u32::MAX))
+/// this time. A block's weight bounds them too, but not if steps cost far more than they weigh. It is the highest value
+/// only if the node has timed neither, as after a restart.
+pub fn most_spliced(rate: Option<u32>, last: (u32, Duration), params: &Params) -> u32 {
+    let steps = u128::from(last.0) * sweep_fuse(params).as_nanos() / last.1.as_nanos().max(1);
+    let shown = (last.0 > 0).then(|| steps.try_into().unwrap_or(u32::MAX));
+    let most = rate.map(|rate| rate.saturating_mul(SPLICED_SLOTS)).max(shown);
+    most.map_or(u32::MAX, |most| most.min(u32::MAX - 1))
 }
 
 /// How long before the slot a node adopts its steps and reports them.

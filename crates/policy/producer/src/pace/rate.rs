@@ -27,6 +27,11 @@ impl Rate {
         (self.weight, self.time) = (self.weight + weight, self.time + time.min(slot));
     }
 
+    /// Whether it has noted any work.
+    pub fn is_known(&self) -> bool {
+        self.weight > 0
+    }
+
     /// The steps that it stages in this much time: one at least, and the highest value if it has timed none.
     pub fn steps_in(&self, time: Duration, step_weight: u64) -> u32 {
         let weight = (u128::from(self.weight) * time.as_nanos()).checked_div(self.time.as_nanos());

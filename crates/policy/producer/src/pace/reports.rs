@@ -28,6 +28,9 @@ const LEAST_TRICKLING_RATE: u32 = 6;
 const LONG_ABSENCE_BLOCKS: Height = 20;
 const LONG_ABSENCE_PERCENT: u64 = 66;
 
+/// A splice has so many steps if nobody has timed one or any staging, as when all have just restarted.
+const UNTIMED_SPLICE: u32 = 32;
+
 /// A validator is slow if it stages under this percent of the median's rate.
 const SLOW_PERCENT: u64 = 70;
 
@@ -239,7 +242,8 @@ impl Reports {
             .iter()
             .filter(|it| it.is_present)
             .filter_map(|it| self.others.get(&it.identity?)?.splice);
-        let spliced = splices.fold(self.own_splice, u32::min);
+        let spliced = splices.chain([self.own_splice]).filter(|most| *most < u32::MAX).min();
+        let spliced = spliced.unwrap_or(UNTIMED_SPLICE);
         let halved =
             |most: u32| if failed == 0 { most } else { most.min(self.own.ready).unbounded_shr(failed) };
         Plan::Ends([

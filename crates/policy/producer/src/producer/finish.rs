@@ -168,7 +168,8 @@ impl Producer {
             can_be_staged: ahead.can_be_staged,
         };
         self.reports.ran(parent.height(), parent.header().sweep_steps);
-        let splice = most_spliced(staged.rate, self.last_splice, parent.params());
+        let rate = self.staging.as_ref().is_some_and(|it| it.rate.is_known()).then_some(staged.rate);
+        let splice = most_spliced(rate, self.last_splice, parent.params());
         self.reports.set_own_splice(splice);
         if self.reports.set_own(next, ready, staged, reach.clone().filter(|_| splices)) {
             let report = Report::new(height, ready, parent.limits().transfers());

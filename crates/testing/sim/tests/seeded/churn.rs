@@ -8,7 +8,7 @@ use stepwise_types::Params;
 
 #[test]
 fn a_few_seeds_keep_every_promise() {
-    pass(Scenario::churn, 0..4, &["absences", "blocks over the budget by a wait in catching up"]);
+    pass(Scenario::churn, 0..4, &["absences"]);
 }
 
 /// Seven equal validators, which stage twelve small steps in a block time.

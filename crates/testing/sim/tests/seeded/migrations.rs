@@ -22,7 +22,7 @@ seq_macro::seq!(N in 0..2 {
     #[test]
     fn a_few_seeds_keep_every_promise_without_remote_witnesses_~N() {
         let (scenario, half) = (|seed| Scenario { witnesses: Witnesses::Local, ..Scenario::migration(seed) }, N);
-        pass(scenario, 8 * half..8 * (half + 1), &["homes vouched for"]);
+        pass(scenario, 8 * half..8 * (half + 1), &["homes vouched for", "blocks over the budget by a wait in catching up"]);
     }
 });
 

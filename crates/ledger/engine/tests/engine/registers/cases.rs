@@ -219,14 +219,19 @@ fn a_return_takes_the_first_inverse_that_keeps_the_cells_and_brings_back_the_old
 
 #[test]
 fn a_merge_ends_however_many_runs_it_has_and_however_little_a_step_may_take() {
-    // From protocol 6 on only an upgrade with a pot makes runs.
-    let mut run = Run::on(5, &[]);
+    merge_many_runs(5, &FIRST, &[]);
+    // From protocol 6 on only an upgrade with a pot makes runs. The chunk that ends the items may delete a register too.
+    merge_many_runs(Protocol::newest().version, &[BY_OWNER, POSITION, BY_AMOUNT, OWED], &[DUST]);
+}
+
+fn merge_many_runs(protocol: u32, built: &[u8], pots: &[u8]) {
+    let mut run = Run::on(protocol, &[]);
     let open = Vec::from_iter(
         (0..2100).map(|it| json!({"open": {"account": format!("b{it}"), "owner": it % 200, "cash": it}})),
     );
     open.chunks(100).for_each(|calls| drop(run.block(0, calls)));
-    for (layout, registers) in [(2, &FIRST[..]), (3, &[])] {
-        run.enact(&Tally::new(layout, registers), Mode::Final);
+    for (layout, registers) in [(2, built), (3, &[])] {
+        run.enact(&Tally::new(layout, &[registers, pots].concat()), Mode::Final);
         let filing = |run: &Run| {
             run.chain
                 .state
@@ -243,7 +248,9 @@ fn a_merge_ends_however_many_runs_it_has_and_however_little_a_step_may_take() {
         run.block(1, &[]);
         assert!(
             run.chain.state.header().weight < 2 * run.chain.state.params().step_weight
-                && filing(&run).is_some()
+                && filing(&run).is_some(),
+            "layout {layout} under protocol {protocol}: {:?}",
+            run.chain.state.header()
         );
         while filing(&run).is_some_and(|it| it.waiting > 0) {
             while run.stager.work(&run.chain.state, &|| ()).unwrap() != Worked::Idle {}
