@@ -244,12 +244,14 @@ impl Reports {
             .filter_map(|it| self.others.get(&it.identity?)?.splice);
         let spliced = splices.chain([self.own_splice]).filter(|most| *most < u32::MAX).min();
         let spliced = spliced.unwrap_or(UNTIMED_SPLICE);
+        // Parts of a rate that nobody has timed are no bound.
+        let owed = |steps: u32| if rate < u32::MAX { steps } else { steps.min(spliced.max(UNTIMED_SPLICE)) };
         let halved =
             |most: u32| if failed == 0 { most } else { most.min(self.own.ready).unbounded_shr(failed) };
         Plan::Ends([
             (lowest, halved(self.most_steps(rate).min(spliced))),
-            (of_quorum, halved(schedule)),
-            (own, halved(trickle(rate))),
+            (of_quorum, halved(owed(schedule))),
+            (own, halved(owed(trickle(rate)))),
         ])
     }
 
