@@ -1,6 +1,6 @@
 # Tests that changed with converting once and the peak
 
-A model that wrote none of these changes compared the names of all tests from 42c22093 to a7f6c9b5, and read the diff of every existing test, fixture, checker, judge and fuzz target. It ran nothing, so "passes" below means that a test is no longer expected to fail.
+A model that wrote none of these changes compared the names of all tests from 42c22093 to 74eebe62, and read the diff of every existing test, fixture, checker, judge and fuzz target. It ran nothing, so "passes" below means that a test is no longer expected to fail.
 
 A failing check may not be loosened, deleted, retried or renamed, nor get another load or seed. Three decisions allow replacing tests of the pace and the pool, if each keeps its faults, seed and load: the budget holds on a stated minimum machine; a 202 means a reserved place before the call's expiry; the least pace holds over a migration.
 
@@ -10,27 +10,33 @@ Paths leave out `crates/` and the group's folder. A source file stands for its i
 
 | File | What is weaker | What would restore it |
 |---|---|---|
-| `producer/tests/pace/crowd.rs` | [An overrun in a replay](../bugs/budget/replay-after-sample.md) became a limit, with no change to the product. Its test now demands the overrun. Those hosts had ordinary speed, the cause is inferred, and one overrun is unexplained | The expected failure and its row, or runs of the bad day with no such overrun |
-| `README.md` | The row on a migration that pushes the ledger out of the page cache is gone. It had no test, and [the chosen rule](memory.md) has not run in its benchmark | The row, or a run on 8 GiB |
-| `engine/tests/engine/registers/mod.rs`, `histories.rs` | Calls weigh more, so the opening has blocks of 35, not 70. Weight can cut the histories' blocks of 80 unnoticed. Only over 64 calls run on several threads | A larger block, and an assertion that it takes them all |
-| `engine/tests/engine/registers/cases.rs` | The merge of many runs is tested on protocol 5 alone. Protocol 6 still makes runs for a pot | The same case with a pot |
-| `engine/tests/engine/due.rs` | On protocol 6 it demands at least 9 merges, with five times the share. Protocol 5 keeps exactly 9 | The exact number |
-| `pool/src/tests/room.rs` | `bytes_are_bounded` has twice the slack. The largest block's pool may take 1,200 MiB, not 512, which the manual states | The old slack, at least for 512 MiB |
-| `scripts/fuzz` | The check of `archive` runs in eight parts that overlap by 100 runs. Its 120 seeds count in each, so about 150 of 200,000 inputs are skipped | An overlap of 200 |
+| `pool/src/tests/room.rs` | `bytes_are_bounded` held the pool to 512 MiB for any block. For the largest it now allows 1,200 MiB, with twice the slack. That is on purpose, and the manual states it | A fixed bound again |
+| `sim/tests/seeded/unexcused.rs` | The expected failure of a step that deletes an index runs on protocol 5 alone. Protocol 6 has the bug for a retired index and for a pot's runs, and no test shows that | The same scenario on protocol 6, with an index that is retired |
+| `sim/tests/nodes/staging/expensive_steps.rs` | A merge of runs is timed on protocol 5 alone. Protocol 6 is timed as it stores the index whole, but still merges runs for a pot | A module with a pot in the simulator |
+
+## Restored after this reading
+
+| File | What had been weaker |
+|---|---|
+| `producer/tests/pace/crowd.rs` | [An overrun in a replay](../bugs/budget/replay-after-sample.md) had become a limit, with no change to the product. Runs on 60 machines then showed it again |
+| `producer/tests/pace/main.rs` | So had [the payday's backlog](../bugs/budget/payday-backlog.md). The minimum machine allows that only if the bad day's slow host is above it, and it was not |
+| `README.md` | Two rows without a test had gone before any run showed a fix. That of a fold on a slow disk is back. That of the page cache now names only the fold, as [those runs](where-the-time-goes.md#the-fold) found |
+| `engine/tests/engine/registers/`: `mod.rs`, `histories.rs` | Calls weigh more, so blocks had 35 calls in place of 70, and weight could cut those of 80 unnoticed. Only over 64 run on several threads |
+| `engine/tests/engine/registers/cases.rs` | The merge of many runs had been tested on protocol 5 alone |
+| `engine/tests/engine/due.rs` | Exactly 9 merges had become at least 9. Protocol 6 keeps its larger share |
+| `scripts/fuzz` | The eight parts of one check overlapped by less than its seeds, and skipped about 150 inputs |
 
 ## Rows that left the known issues
 
 | Test, without its prefix | Verdict |
 |---|---|
 | `operators_get_all_the_time_to_sign_...`, `a_run_goes_on_without_the_provisional_option_...`, `a_run_audits_an_upgrade_on_nodes_that_prune`, `a_run_does_not_ignore_another_height` | They pass with the same steps. The last now demands a refusal, where either that or the new height would do |
-| `a_valid_block_holds_no_more_than_the_capacity`, `a_validator_that_restarts_after_its_report_...`, `load_does_not_excuse_a_download_...`, `a_check_fails_an_archive_that_ends_after_...` | They pass with the same assertions |
+| `a_valid_block_holds_no_more_than_the_capacity`, `a_validator_that_restarts_after_its_report_...`, `a_slow_newcomer_keeps_its_budget_...`, `load_does_not_excuse_a_download_...`, `a_check_fails_an_archive_that_ends_after_...` | They pass with the same assertions |
 | `a_stores_own_commit_spoils_nothing_that_is_staged` | It passes by holding the base, as the stager now does, and also demands that nothing is copied |
 | `nothing_accepted_expires_while_blocks_hold_a_fifth_of_their_limit` | Allowed, by the meaning of a 202. The fuse is the same, but the leader now takes reserved calls beyond it, so blocks hold more than the name says. `a_leaders_fuse_keeps_out_no_call_with_a_reserved_place` shows that of the real leader |
-| `a_backlog_drains_beside_a_validator_at_half_speed` | A limit, which the minimum machine allows: the modelled one needs 1.74 s where the minimum needs 1 s. The test demands the overrun. **That holds only if the bad day's half-speed host is above the minimum,** which no test can show |
 | `an_overloaded_machine_keeps_up` | A limit, which the minimum machine allows: its disk must sync within half the budget. The seeds and faults are the same, and every checker but `budget` must pass |
-| `a_replayed_block_keeps_the_budget_beside_...`; the page cache | Weaker, as said above |
 
-No check that passed became an expected failure. Two are new, each with a row: a third of 160 leaders that take nothing, and 0.8.0's flood in a quarter of a block. `a_step_that_payments_have_lightened_...` still fails, and its row now ends at protocol 6, which its control supports.
+No check that passed at the start became an expected failure. `a_block_fits_the_budget_after_damage_...` passed for a while, and is one again. Two are new, each with a row: a third of 160 leaders that take nothing, and 0.8.0's flood in a quarter of a block. `a_step_that_payments_have_lightened_...` still fails, and its row now ends at protocol 6, which its control supports.
 
 ## Another load or limit, and as strict
 
@@ -39,11 +45,15 @@ No check that passed became an expected failure. Two are new, each with a row: a
 | `sim/src/scenario/mod.rs`, `run/mod.rs` | A third of the seeds convert nothing before H, as all did. The others convert ahead, which is the default now, so fewer of their faults meet a long sweep |
 | `sim/src/cluster/founding.rs`, `sim/tests/nodes/staging.rs`, `staging/liars.rs` | These tests convert nothing before H, and so keep their load. With honest weights the usual genesis holds about 100 transfers a block, not 520 |
 | `sim/tests/nodes/staging/overruns.rs` | The same. A restart no longer loses staged work, so one test removes it. The 240 seeds of another run as twelve tests |
-| `sim/tests/nodes/staging/expensive_steps.rs` | The same. The merge is timed on protocols 5 and 6 |
+| `sim/tests/nodes/staging/expensive_steps.rs` | The same. Its damage picks a segment that has grown since the last commit, since the newest can now be part of the state |
 | `sim/tests/seeded/churn.rs` | 2,400 holds, not 2,000, since the migration took 79 of the 80 blocks that it demands. That changes a failing test's load, but to a longer one with the same bounds |
+| `sim/tests/seeded/migrations.rs` | Two of its tests demand a wait in catching up that passes the budget. Those of churn did, and no longer meet one |
+| `host/tests/accept.rs` | It waits until a library has raised the limit on files, which could undo the test's own limit |
+| `tests/test_envelopes.py`, which is new | Its run of `load` failed on a block of 115 ms of 100 on a busy machine, and now ignores the budget. No test is to judge speed |
 | `sim/src/workloads/overload.rs`, `sim/tests/nodes/overload.rs` | Calls have 1,490 bytes of padding, not 5,000, to weigh what they did |
 | `sim/tests/nodes/overload/slow_validator.rs` | Blocks are sized by a real call's weight, to hold as many as before. The payday now judges overruns too |
 | `engine/tests/engine/`: `blocks.rs`, `changeover.rs`, `fold.rs`, `loading.rs`, `parallel.rs`, `staging.rs` | Larger blocks, so that the same calls fit. A leader that is out of time may take 550 typical transfers' weight, where the old number came to 671 |
+| `trial/tests/trial.rs` | A larger block, for the same reason |
 | `engine/tests/engine/capacity.rs`, `offline/src/machine/calibrate.rs`, `tests/test_capacity.py` | The highest capacity is 66,666, not 41,666, on purpose |
 | `node/tests/golden.rs` | An unreleased message has one more field, and is pinned again |
 | `sim/src/faults/liars.rs` | Liars lie about that field too, which takes one more draw |
@@ -61,7 +71,7 @@ No check that passed became an expected failure. Two are new, each with a row: a
 | `timekeeper/src/`: `budget.rs`, `lib.rs`, `log.rs`, `returns.rs`, `tests.rs` | A block's time always has its wait, and a download is bounded. A wait in catching up is counted, but still fails no run |
 | `lab/src/`: `judge/budget.rs`, `judge/mod.rs`, `judge/replay.rs`, `judge/tests/budget.rs`, `report/mod.rs`, `report/text.rs` | The same, and no call may run under a used payment id |
 | `scripts/outside-checker/`: `judge.py`, `plant.py`, `record.py`, `README.md` | Five more rules, each with a planted bug |
-| `chain/tests/chain/abandoned.rs`, `state/tests/suite/patches.rs`, `sim/tests/seeded/unexcused.rs`, `tests/test_runbook.py` | The former known issues above |
+| `chain/tests/chain/abandoned.rs`, `state/tests/suite/patches.rs`, `tests/test_runbook.py` | The former known issues above |
 
 ## Only additions, new names or new signatures
 
@@ -78,7 +88,7 @@ Each keeps its inputs and assertions. Some expect "suspend" for "hold", or `--as
 | `fixtures` | `src/chain.rs`, `src/ledger.rs` |
 | `fuzz` | `src/ledger.rs`, `src/main.rs` |
 | `home` | `src/ceremony.rs`, `src/names.rs` |
-| `lab` | `examples/transfer_blocks.rs`, `src/judge/tests/answers.rs`, `src/judge/tests/finality.rs`, `src/load/ask.rs`, `src/load/deliver.rs`, `src/load/job.rs`, `src/load/mod.rs`, `src/load/send.rs`, `src/load/session.rs`, `src/load/source.rs`, `src/load/watch.rs`, `src/network/founding.rs`, `src/record/file.rs`, `src/record/mod.rs` |
+| `lab` | `examples/transfer_blocks.rs`, `src/judge/tests/answers.rs`, `src/judge/tests/finality.rs`, `src/load/ask.rs`, `src/load/deliver.rs`, `src/load/job.rs`, `src/load/mod.rs`, `src/load/send.rs`, `src/load/session.rs`, `src/load/source.rs`, `src/load/watch.rs`, `src/network/founding.rs`, `src/network/running.rs`, `src/record/file.rs`, `src/record/mod.rs` |
 | `node` | `src/gossip/leaders.rs`, `src/pool/handle.rs`, `src/pool/statuses.rs` |
 | `objects` | `src/lib.rs` |
 | `offline` | `src/correct/tests/history.rs`, `src/correct/tests/unfinished.rs`, `src/fixture.rs`, `src/genesis/generate/tests.rs`, `src/rehearse/outlook.rs`, `src/rehearse/tests/mod.rs`, `src/rehearse/tests/schemas.rs`, `src/verify/tests/mod.rs`, `src/verify/tests/registers.rs` |
@@ -89,7 +99,6 @@ Each keeps its inputs and assertions. Some expect "suspend" for "hold", or `--as
 | `state` | `tests/suite/edits.rs`, `tests/suite/warming.rs` |
 | `statements` | `src/soundness.rs`, `src/store.rs` |
 | `tests` | `alerts_test.yml`, `postgres.py`, `test_access.py`, `test_ceremony.py`, `test_clearing_privacy.py`, `test_corrections.py`, `test_dashboard.py`, `test_dashboard_jobs.py`, `test_every_block.py`, `test_health.py`, `test_statements.py`, `test_witness.py` |
-| `trial` | `tests/trial.rs` |
 | `types` | `src/api/excerpt.rs`, `src/api/verdict.rs`, `tests/golden.rs` |
 | `vm` | `src/machine/tests.rs` |
 | `witness` | `src/tests.rs` |
