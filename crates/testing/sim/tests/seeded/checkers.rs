@@ -114,7 +114,8 @@ fn a_file_that_is_paid_twice_or_forgotten() {
     let record =
         simulate(Scenario { founders: 4, cast, workloads, faults: Vec::new(), ..Scenario::disasters(0) });
     let ran = Vec::from_iter(record.chain.iter().flat_map(|entry| entry.receipts.iter().map(|it| it.id)));
-    let has_run = |key| ran.iter().any(|id| record.enclosed[id].payment_key() == Some(key));
+    let enclosed = Vec::from_iter(ran.iter().filter_map(|id| record.enclosed.get(id)));
+    let has_run = |key| enclosed.iter().any(|call| call.payment_key() == Some(key));
     let mut barred = record
         .enclosed
         .iter()

@@ -179,9 +179,7 @@ fn a_validator_that_was_off_at_its_removal_may_stop_on_the_word_of_a_node_that_w
 
     let _removed = network.start("node --home net/node3");
     let ask = |words: &str| network.start(&format!("node may-stop --home {words}")).wait();
-    eventually("its answer", || {
-        ask("net/node3").json["reason"].as_str()?.contains("--ask").then_some(())
-    });
+    eventually("its answer", || ask("net/node3").json["reason"].as_str()?.contains("--ask").then_some(()));
     assert_eq!([ask("net/node3").code, ask(&format!("net/node3 {witness}")).code], [Some(3), Some(0)]);
 }
 
