@@ -102,3 +102,10 @@ Each keeps its inputs and assertions. Some expect "suspend" for "hold", or `--as
 | `types` | `src/api/excerpt.rs`, `src/api/verdict.rs`, `tests/golden.rs` |
 | `vm` | `src/machine/tests.rs` |
 | `witness` | `src/tests.rs` |
+
+## After the last full run
+
+| File | Change |
+|---|---|
+| `cli/tests/devnet/roster.rs` | It waits for advice that names `--ask`, the new name of `--witness`. It still passes the old name |
+| `sim/tests/seeded/checkers.rs` | The search for a barred call panicked on an ordinary transaction, which is in no envelope, and now passes over it. The three planted faults are the same |

@@ -40,3 +40,19 @@ Three alternating runs on an idle 32-core EPYC. The old pace and pool were cef0b
 So cheaper calls alone do not save the forecasts: they still miss a host that slows down. The fixed limit kept the budget on that host from H to F, and its overrun has a plain cause.
 A full block held 54,000 to 55,000 calls, since busy accounts weigh less, and at a quarter to a half of its speed that host is below the minimum machine. Calls took it 1.5 to 1.8 s, and signatures 0.5 to 0.7.
 The other overrun of each run was a wait of a validator that was catching up. The block with a p99 of 14.9 s was not traced. The shorter time from the upload is the trial's gain, and not the pace's.
+
+## With the work saved in the notice
+
+Three alternating runs on an idle 32-core EPYC, of 0.8.0 and 7886e558. Each program sent and judged its own load. **The new build held two times in three.**
+
+| Measure | 0.8.0 | 7886e558 |
+|---|---|---|
+| H to F, s | 24; 42; 30 | 6; 6; 6, which is one block |
+| From the upload, s | 162; 181; 169 | 95; 95; 96 |
+| Block times over the budget | 2; 0; 1 | 0; **1**; 0 |
+| Blocks with a p99 over 10 s, after the backlog | 1; 1; 2 | None |
+| Finality p99 in the migration, s | 8.3; 8.2; 7.7 | 6.7; 6.6; 6.7 |
+| The same after F | 7.1; 7.3; 7.2 | **7.5; 8.0; 7.8** |
+
+The overrun was 2,461 ms on the wandering host, in the block after F, with no wait for staging. No payment expired, no answer was wrong, and `verify` passed in all six.
+These machines have fast cores, spare memory and a quarter of the accounts, so [60 machines](where-the-time-goes.md) do far worse.
