@@ -246,11 +246,17 @@ def test_a_node_whose_commits_outlast_the_budget_is_slow(devnet, page):
         look(page, "Slow", "10 of the last 10 blocks took this node longer than the budget")
 
 
+@pytest.fixture
+def nothing_converted_ahead(monkeypatch):
+    """Otherwise a slow validator finishes in the notice, and limits nothing."""
+    monkeypatch.setenv("STEPWISE_STAGING_GIB", "0")
+
+
 # With one core's weight in a block, the sweep lasts over a hundred blocks on any machine.
 @pytest.mark.parametrize(
     "devnet", [{"accounts": 100_000, "block_time": "500ms", "options": ["--cores=1"]}], indirect=True
 )
-def test_the_validator_that_limits_the_pace_is_named(devnet, page):
+def test_the_validator_that_limits_the_pace_is_named(nothing_converted_ahead, devnet, page):
     def stutter():
         with frozen(devnet.pids[3]):
             time.sleep(0.04)

@@ -109,3 +109,6 @@ Each keeps its inputs and assertions. Some expect "suspend" for "hold", or `--as
 |---|---|
 | `cli/tests/devnet/roster.rs` | It waits for advice that names `--ask`, the new name of `--witness`. It still passes the old name |
 | `sim/tests/seeded/checkers.rs` | The search for a barred call panicked on an ordinary transaction, which is in no envelope, and now passes over it. The three planted faults are the same |
+| `tests/test_dashboard.py` | The slow validator had converted everything in the notice, so it limited no pace that the page could name. That test now runs with `staging_gib = 0`, and has the same assertions |
+
+Other models read all three, and found them as strict.

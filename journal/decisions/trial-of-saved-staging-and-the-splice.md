@@ -50,7 +50,7 @@ In seed 9310, 11 were taken by a validator and a follower just as their disks we
 ## Not checked
 
 - The budget, since the cores were shared. 97 of 16,320 timings of a block passed it.
-- Any build after 0e449a58.
+- Builds after 0e449a58, but for one more run on 74eebe62, with seed 9312. It held, and `verify` passed.
 - Envelopes and payment ids, lying validators, more than four validators, and a witness that loses its memory.
 - An account that is parked in the fold. Seed 9306 used a faulty fold, but no hold triggered it.
 - A ledger that does not fit in memory, or a `staging_gib` that holds only part of the work.
