@@ -112,3 +112,5 @@ Each keeps its inputs and assertions. Some expect "suspend" for "hold", or `--as
 | `tests/test_dashboard.py` | The slow validator had converted everything in the notice, so it limited no pace that the page could name. That test now runs with `staging_gib = 0`, and has the same assertions |
 
 Other models read all three, and found them as strict.
+
+The outside checker's planted fault "not found after the faults" took the middle one of all calls, and was missed when that was in an envelope. It now takes the middle single transaction, as it did before envelopes. **The judge does not demand that a file's calls are asked for again,** though it checks every answer that it gets for them. This change has no second reader.

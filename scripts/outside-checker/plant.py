@@ -89,13 +89,20 @@ def run_again(is_reuse: bool) -> Callable[[Events], None]:
     return plant
 
 
+def forget_a_payment(events: Events) -> None:
+    """The calls of files have checks of their own, so this takes a single transaction."""
+    signed = {it["id"] for it in events["signed"]}
+    singles = [it for it in events["again"] if it["asked"] in signed]
+    singles[len(singles) // 2].update(asked="0")
+
+
 def overrun(events: Events) -> None:
     events["block"][-1].update(work={"total_ms": options.budget_ms + 1})
 
 
 BUGS: dict[str, Callable[[Events], None]] = {
     "an outcome changed or was lost": edit("again", height=1),
-    "not found after the faults": edit("again", asked="0"),
+    "not found after the faults": forget_a_payment,
     "a payment never ran": edit("signed", id="0"),
     "an accepted payment never ran": edit("accepted", id="0"),
     "ran twice": lambda events: events["twice"].append({}),
