@@ -113,4 +113,4 @@ Each keeps its inputs and assertions. Some expect "suspend" for "hold", or `--as
 
 Other models read all three, and found them as strict.
 
-The outside checker's planted fault "not found after the faults" took the middle one of all calls, and was missed when that was in an envelope. It now takes the middle single transaction, as it did before envelopes. **The judge does not demand that a file's calls are asked for again,** though it checks every answer that it gets for them. This change has no second reader.
+The outside checker's planted fault "not found after the faults" took the middle one of all calls, and was missed when that was in an envelope. It now takes the middle single transaction, as it did before envelopes. **The judge does not demand that a file's calls are asked for again,** though it checks every answer that it gets for them. Another model found the change as strict.
