@@ -43,7 +43,7 @@ pub use outcome::{Failure, Fault, Metered, Stop};
 pub use places::Places;
 pub use postings::differences;
 pub use run::{Record, same_holdings};
-pub use runtime::{CompileError, Runtime};
+pub use runtime::{CompileError, Compiler, Runtime, compile_with};
 pub use stepwise_abi::{self as abi, Block, Bucket, Folded as FoldOutput, Place as PlaceRef};
 pub use viewer::Viewer;
 pub use write_set::{Audited, WriteSet};

@@ -156,6 +156,16 @@ impl fmt::Debug for Runtime {
     }
 }
 
+/// Makes native code of an instrumented module.
+pub type Compiler = fn(&Engine, &[u8]) -> wasmtime::Result<Module>;
+
+static COMPILER: OnceLock<Compiler> = OnceLock::new();
+
+/// Replaces [`Module::new`] for the rest of the process, so that tests can keep what they have compiled.
+pub fn compile_with(compiler: Compiler) {
+    COMPILER.get_or_init(|| compiler);
+}
+
 pub(crate) fn link(module: &[u8]) -> wasmtime::Result<InstancePre<Host>> {
     let mut config = Config::new();
     config
@@ -173,5 +183,6 @@ pub(crate) fn link(module: &[u8]) -> wasmtime::Result<InstancePre<Host>> {
         // job that waits for this very module.
         .parallel_compilation(false);
     let engine = Engine::new(&config)?;
-    host::linker(&engine)?.instantiate_pre(&Module::new(&engine, module)?)
+    let compile = COMPILER.get().copied().unwrap_or(|engine, module| Module::new(engine, module));
+    host::linker(&engine)?.instantiate_pre(&compile(&engine, module)?)
 }

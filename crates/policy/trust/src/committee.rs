@@ -4,6 +4,7 @@ use crate::{
     Error, Guard, Recovery,
     envelope::{self, Certificate, Finalization, Vote},
     scheme::{Multisig, Peer, Scheme},
+    signed,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -139,9 +140,13 @@ fn admit_all(validators: &[Validator]) -> Result<BiMap<Peer, G2>, Error> {
             SIZES.end()
         )));
     }
-    let pairs: Vec<_> = validators.par_iter().map(admit).collect();
+    let pairs: Vec<_> = validators.par_iter().map(|it| signed::admitted(it, admit)).collect();
     let pairs = pairs.into_iter().collect::<Result<Vec<_>, _>>()?;
     BiMap::try_from(pairs).map_err(|_| Error("two validators share a key".to_owned()))
+}
+
+fn scheme_id(namespace: &[u8], keys: &BiMap<Peer, G2>) -> Hash {
+    Hash::of_parts(&[&Hash::of(namespace).0, &keys.values().encode()])
 }
 
 impl Committee {
@@ -215,7 +220,8 @@ impl Committee {
         keys: BiMap<Peer, G2>,
     ) -> Members {
         let identities = keys.keys().iter().map(to_public).collect();
-        let verifier = Scheme::new(Multisig::verifier(&namespace, keys.clone()), None);
+        let verifier =
+            Scheme::new(Multisig::verifier(&namespace, keys.clone()), scheme_id(&namespace, &keys));
         Members {
             has_occasion: false,
             chain_id,
@@ -379,7 +385,7 @@ impl Committee {
         let listed = self.index(&identity).map(|index| self.0.keys.values()[index]);
         Multisig::signer(&self.0.namespace, self.0.keys.clone(), keys.secret().clone())
             .filter(|_| listed == Some(ops::compute_public::<MinSig>(keys.secret())))
-            .map(|multisig| Scheme::new(multisig, gate))
+            .map(|multisig| self.0.verifier.with_signer(multisig, gate))
             .ok_or_else(|| Error(format!("the keys of {identity} are not a validator's in this epoch")))
     }
 

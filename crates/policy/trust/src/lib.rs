@@ -2,7 +2,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `committee`, `scheme`, `envelope` | The validators of one term, and what their votes and seals sign |
+//! | `committee`, `scheme`, `signed`, `envelope` | The validators of one term, and what their votes and seals sign |
 //! | `epochs` | Who may seal each height, from the genesis document and the handovers since |
 //! | `attestation` | Whether a term is still the present one |
 //! | `history` | [`compare`], which says how two histories are related |
@@ -19,6 +19,7 @@ mod history;
 pub mod legacy;
 mod recovery;
 mod scheme;
+mod signed;
 
 pub use attestation::{Attestation, Challenge};
 pub use committee::{Committee, Sealed, Term, VoteKey, possession_namespace};
@@ -29,6 +30,7 @@ pub use recovery::{
     SignedRecovery, Succession, Survivor, Testimony, Verdict,
 };
 pub use scheme::{Guard, VoteKind};
+pub use signed::remember_signatures;
 
 /// The consensus library's types, made concrete. Only the crates that run that library need them.
 pub mod simplex {

@@ -1,6 +1,7 @@
 //! BLS multi-signatures behind a gate. Every vote is signed here, so the gate covers them all.
 
-use commonware_codec::Read;
+use crate::signed;
+use commonware_codec::{Encode, Read};
 use commonware_consensus::{
     Viewable,
     simplex::{scheme::bls12381_multisig, types::Subject},
@@ -8,12 +9,15 @@ use commonware_consensus::{
 use commonware_cryptography::{
     Digest,
     bls12381::primitives::variant::MinSig,
-    certificate::{self, AssemblyError, Attestation, Membership, Verification, Verifier},
+    certificate::{
+        self, AssemblyError, Attestation, Membership, Scheme as _, Subject as _, Verification, Verifier,
+    },
 };
 use commonware_parallel::Strategy;
 use commonware_utils::{iter::NonEmpty, ordered::Set};
 use rand::CryptoRng;
 use std::{fmt::Debug, sync::Arc};
+use stepwise_types::Hash;
 
 /// A validator's identity, as the library names it.
 pub type Peer = commonware_cryptography::ed25519::PublicKey;
@@ -40,13 +44,45 @@ pub trait Guard: Debug + Send + Sync {
 #[derive(Clone, Debug)]
 pub struct Scheme {
     inner: Arc<Multisig>,
+    /// Of the namespace and the keys.
+    id: Hash,
     gate: Option<Arc<dyn Guard>>,
 }
 
 impl Scheme {
-    pub(crate) fn new(inner: Multisig, gate: Option<Arc<dyn Guard>>) -> Self {
-        Self { inner: Arc::new(inner), gate }
+    pub(crate) fn new(inner: Multisig, id: Hash) -> Self {
+        Self { inner: Arc::new(inner), id, gate: None }
     }
+
+    /// `inner` must have this one's namespace and keys.
+    pub(crate) fn with_signer(&self, inner: Multisig, gate: Option<Arc<dyn Guard>>) -> Self {
+        Self { inner: Arc::new(inner), id: self.id, gate }
+    }
+
+    /// Covers all that a signature on `subject` depends on, but for the signer's place.
+    fn name<D: Digest>(&self, subject: &Subject<'_, D>) -> Hash {
+        Hash::of_parts(&[&self.id.0, &[kind_of(subject) as u8], &subject.message()])
+    }
+
+    fn signed_here<D: Digest>(&self, subject: &Subject<'_, D>) -> Vec<Attestation<Multisig>> {
+        signed::on(|| self.name(subject))
+    }
+}
+
+fn kind_of<D: Digest>(subject: &Subject<'_, D>) -> VoteKind {
+    match subject {
+        Subject::Notarize { .. } => VoteKind::Notarize,
+        Subject::Nullify { .. } => VoteKind::Nullify,
+        Subject::Finalize { .. } => VoteKind::Finalize,
+    }
+}
+
+/// The one of `votes` that has the same bytes. Comparing those saves decoding a point.
+fn find<'a>(
+    votes: &'a [Attestation<Multisig>],
+    vote: &Attestation<Scheme>,
+) -> Option<&'a Attestation<Multisig>> {
+    votes.iter().find(|it| it.signer == vote.signer && it.signature.encode() == vote.signature.encode())
 }
 
 fn cast<A, B>(vote: Attestation<A>) -> Attestation<B>
@@ -74,7 +110,11 @@ impl Verifier for Scheme {
         certificate: &Self::Certificate,
         strategy: &impl Strategy,
     ) -> bool {
-        self.inner.verify_certificate::<R, D>(random, subject, certificate, strategy)
+        let mut votes = self.signed_here(&subject);
+        votes.retain(|vote| certificate.signers.iter().any(|signer| signer == vote.signer));
+        let sum = NonEmpty::try_new(votes.into_iter()).map(|votes| self.inner.assemble(votes, strategy));
+        sum.is_some_and(|sum| sum.is_ok_and(|sum| sum.encode() == certificate.encode()))
+            || self.inner.verify_certificate::<R, D>(random, subject, certificate, strategy)
     }
 
     fn is_batchable() -> bool {
@@ -98,15 +138,12 @@ impl certificate::Scheme for Scheme {
     type Signature = <Multisig as certificate::Scheme>::Signature;
 
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
-        let kind = match subject {
-            Subject::Notarize { .. } => VoteKind::Notarize,
-            Subject::Nullify { .. } => VoteKind::Nullify,
-            Subject::Finalize { .. } => VoteKind::Finalize,
-        };
-        if !self.gate.as_ref().is_none_or(|gate| gate.pass(kind, subject.view().get())) {
+        if !self.gate.as_ref().is_none_or(|gate| gate.pass(kind_of(&subject), subject.view().get())) {
             return None;
         }
-        self.inner.sign::<D>(subject).map(cast)
+        let vote = self.inner.sign::<D>(subject)?;
+        signed::note(|| self.name(&subject), &vote);
+        Some(cast(vote))
     }
 
     fn me(&self) -> Option<Membership> {
@@ -124,7 +161,8 @@ impl certificate::Scheme for Scheme {
         vote: &Attestation<Self>,
         strategy: &impl Strategy,
     ) -> bool {
-        self.inner.verify_attestation::<R, D>(random, subject, &cast(vote.clone()), strategy)
+        find(&self.signed_here(&subject), vote).is_some()
+            || self.inner.verify_attestation::<R, D>(random, subject, &cast(vote.clone()), strategy)
     }
 
     fn verify_attestations<R, D, I>(
@@ -164,11 +202,11 @@ impl certificate::Scheme for Scheme {
         J: IntoIterator<Item = &'a Attestation<Self>>,
         J::IntoIter: Send,
     {
-        let verified: Vec<Attestation<Multisig>> = verified.into_iter().cloned().map(cast).collect();
-        let pending = pending.into_iter().map(cast);
-        self.inner
-            .optimistic_assemble::<R, D, _, _>(random, subject, pending, &verified, strategy)
-            .map_err(cast_all)
+        let known = self.signed_here(&subject);
+        let pending = pending.into_iter().map(|vote| find(&known, &vote).cloned().map_or(vote, cast));
+        certificate::optimistic_assemble::<Self, R, D, _, _>(
+            self, random, subject, pending, verified, strategy,
+        )
     }
 
     fn assemble<I>(

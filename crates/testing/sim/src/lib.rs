@@ -8,6 +8,7 @@ mod books;
 pub mod check;
 mod clock;
 pub mod cluster;
+mod compiled;
 mod faults;
 mod jobs;
 mod modules;

@@ -4,6 +4,10 @@ use clap::Parser;
 use std::{io, num::NonZeroUsize, ops::Range, panic, process::ExitCode, thread};
 use stepwise_sim::{Fault, Scenario, SimulatedTime, Witnesses, run_seeds};
 
+/// The node's allocator. The system's takes an eighth of a run.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Simulates whole clusters under faults. Exits with 1 if any seed breaks a promise.
 #[derive(Parser)]
 #[command(version)]

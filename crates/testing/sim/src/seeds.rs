@@ -1,6 +1,6 @@
 //! Runs one seed, or many side by side.
 
-use crate::{Counts, Record, Scenario, check, clock, run};
+use crate::{Counts, Record, Scenario, check, clock, compiled, run};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, fmt, ops::Range, panic, thread, time::Duration};
 use stepwise_host::sim::{self, Sim};
@@ -22,7 +22,9 @@ pub fn simulate(scenario: Scenario) -> Record {
 
 /// With one thread, parallel work reaches the disks in the same order every time, on any machine.
 pub(crate) fn on_one_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    stepwise_vm::compile_with(compiled::load_or_compile);
     let threads = rayon::ThreadPoolBuilder::new().num_threads(1).stack_size(STACK_BYTES);
+    let threads = threads.start_handler(|_| stepwise_trust::remember_signatures());
     threads.build().expect("a thread can be started").install(work)
 }
 

@@ -4,9 +4,9 @@ use crate::Record;
 use anyhow::{Result, ensure};
 use stepwise_consensus::Wait;
 use stepwise_node::Halt;
+use stepwise_state::Fault;
 
 pub fn check(record: &Record) -> Result<()> {
-    let unstaged = |name: &String| stepwise_state::Fault::Unstaged(name.clone()).to_string();
     for stop in &record.stops {
         let has_cause = match &stop.halt {
             Halt::Disagreement { .. } => false,
@@ -15,12 +15,17 @@ pub fn check(record: &Record) -> Result<()> {
                 stop.has_empty_witness
             }
             // Damage to a staged file costs only a restart.
-            Halt::Fault { reason, .. } if stop.flipped.iter().any(|it| reason.ends_with(&unstaged(it))) => {
-                true
-            }
+            Halt::Fault { reason, .. } if stop.flipped.iter().any(|it| finds_changed(reason, it)) => true,
             Halt::Fault { damaged: false, .. } => stop.had_failing_disk,
         };
         ensure!(has_cause, "a node halted without cause: {stop:?}");
     }
     Ok(())
+}
+
+/// Whether a halt's reason says that this file has changed. Its checksum may show that first, or a record's hash.
+fn finds_changed(reason: &str, file: &str) -> bool {
+    reason.ends_with(&Fault::Unstaged(file.to_owned()).to_string())
+        || reason.starts_with(&Fault::Damaged(String::new()).to_string())
+            && reason.contains(&format!(" of {file} "))
 }

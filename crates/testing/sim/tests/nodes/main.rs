@@ -37,3 +37,7 @@ mod serving;
 mod staging;
 mod traced;
 mod void;
+
+/// The node's allocator. The system's takes an eighth of a run.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -314,6 +314,12 @@ fn a_halt_for_a_changed_staged_file_needs_damage_to_that_file() {
         |record| record.stops[0].flipped.push("7.segment".to_owned()),
     );
     catches("halts", |record| record.stops.push(stop("state disk: write failed", "7.segment")));
+    let unread = "damaged state: the record at byte 0 of 17.segment does not match its hash";
+    excuses(
+        "halts",
+        |record| record.stops.push(stop(unread, "7.segment")),
+        |record| record.stops[0].flipped.push("17.segment".to_owned()),
+    );
 }
 
 #[test]

@@ -16,6 +16,10 @@ mod way_back;
 use std::{ops::Range, thread};
 use stepwise_sim::{Counts, Scenario, run_seeds};
 
+/// The node's allocator. The system's takes an eighth of a run.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs seeds side by side. Each must keep every promise, and each of `events` must occur in one.
 fn pass(scenario: impl Fn(u64) -> Scenario + Sync, seeds: Range<u64>, events: &[&str]) -> Counts {
     let summary =
