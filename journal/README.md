@@ -207,6 +207,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [seeds-of-0.8.0.md](decisions/seeds-of-0.8.0.md) | The seeds of 0.8.0 |
 | [overruns-in-the-seeds-of-0.8.0.md](decisions/overruns-in-the-seeds-of-0.8.0.md) | Overruns, short blocks and late returns in the seeds of 0.8.0 |
 | [seeds-with-saved-staging.md](decisions/seeds-with-saved-staging.md) | New seeds with saved staging and the splice |
+| [seeds-of-0.9.0.md](decisions/seeds-of-0.9.0.md) | The seeds of 0.9.0, and what a seed costs |
 | [release-0.8.0.md](decisions/release-0.8.0.md) | The checks before 0.8.0's release |
 | [fourth-outside-tests.md](decisions/fourth-outside-tests.md) | What outside tests of commit f3edb2fa covered |
 | [outside-test-of-envelopes.md](decisions/outside-test-of-envelopes.md) | Attempts to make a payment in an envelope run twice, vanish or leak |

@@ -59,8 +59,9 @@ pub(crate) fn admitted(
     if let Some(keys) = with_known(|known| known.keys.get(&encode(validator)).cloned()) {
         return Ok(keys);
     }
-    admit(validator)
-        .inspect(|keys| drop(with_known(|known| known.keys.insert(encode(validator), keys.clone()))))
+    let keys = admit(validator)?;
+    with_known(|known| known.keys.insert(encode(validator), keys.clone()));
+    Ok(keys)
 }
 
 #[cfg(test)]
