@@ -141,6 +141,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [cost-of-marks-and-schemas.md](decisions/cost-of-marks-and-schemas.md) | What marks, steady clocks and schemas cost the main job |
 | [bad-day.md](decisions/bad-day.md) | The bad day on 60 machines |
 | [where-the-time-goes.md](decisions/where-the-time-goes.md) | Each phase of the bad day beside its limit, and what the machines did meanwhile |
+| [runs-of-0.9.0.md](decisions/runs-of-0.9.0.md) | The bad day and the peak on 60 machines, before and after the last fixes of 0.9.0 |
 | [cost-of-a-peer.md](decisions/cost-of-a-peer.md) | What each peer costs |
 | [whole-job-at-marrows-size.md](decisions/whole-job-at-marrows-size.md) | The whole job on 120 million accounts |
 | [read-speed.md](decisions/read-speed.md) | Reads and proofs on one core |
