@@ -197,6 +197,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [trial-of-a-banks-day.md](decisions/trial-of-a-banks-day.md) | A trial of a bank's day |
 | [trial-of-work-across-accounts.md](decisions/trial-of-work-across-accounts.md) | A new author's trial of work across accounts |
 | [trial-of-the-promises-on-60-machines.md](decisions/trial-of-the-promises-on-60-machines.md) | The promises under faults on 60 machines, for 0.7.0 |
+| [trial-of-the-promises-on-60-machines-for-0.9.0.md](decisions/trial-of-the-promises-on-60-machines-for-0.9.0.md) | The same for 0.9.0, with faults in the notice and at the splice |
 | [leads-of-the-fixes-testers.md](decisions/leads-of-the-fixes-testers.md) | What the testers of the fixes suspected and did not try |
 | [leads-on-the-later-fixes.md](decisions/leads-on-the-later-fixes.md) | What readers and testers of the later fixes suspected |
 | [contradictions-in-the-manual.md](decisions/contradictions-in-the-manual.md) | The twelve contradictions in 0.7.0's manual |

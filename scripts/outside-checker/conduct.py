@@ -20,16 +20,12 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from inject import ask
+from inject import FOLD, NEWCOMER_VOTES_AT, NOTICE, REPLACED_AT, V2, ask
 from judge import GIANT, Json
 
-# What a trial of 20 million accounts takes on two cores, by the nodes' estimate.
-TRIAL_BLOCKS = 80
-ENACTMENTS = {"v2": 14 + TRIAL_BLOCKS, "v3": 49 + 2 * TRIAL_BLOCKS}
+ENACTMENTS = {"v2": V2, "v3": FOLD}
 NOTICE_BLOCKS = 8
-# Blocks after the fold's H. The first two must agree with inject.py.
-REPLACED_AT, NEWCOMER_VOTES_AT = 24, 44
-CEILING_FROM, CEILING_UNTIL = 9, 45
+CEILING_UNTIL = FOLD + 50
 
 
 def start(line: str, **streams: Any) -> "subprocess.Popen[bytes]":
@@ -90,7 +86,7 @@ def prepare() -> None:
     pairs = map(str.split, Path("witnesses.txt").read_text().splitlines())
     witnesses = " ".join(f"--witness {url} --witness-key {key}" for url, key in pairs)
     line = "deploy init --hosts hosts.txt --genesis genesis --operators operators/public.txt --out hosts"
-    line += " --api 0.0.0.0:7700 --api-open"
+    line += f" --api 0.0.0.0:7700 --api-open --block-time {OPTIONS.block_time}"
     founded = call(f"{line} --cores 2 --notice-blocks {NOTICE_BLOCKS} {witnesses}")
     Path("hosts/chain.txt").write_text(founded["chain_id"])
     seat = urlsplit(urls()[OPTIONS.replaced])
@@ -161,8 +157,18 @@ def decide(motion: str) -> None:
 
 def propose(name: str, terms: str = "") -> None:
     code = f"--code {OPTIONS.runtimes}/marrow-{name}.wasm"
+    await_block(ENACTMENTS[name] - NOTICE)
     decide(f"propose {code} --height {ENACTMENTS[name]} {terms}")
     call(f"upgrade upload {code} --node {OPTIONS.follower}")
+
+
+def load(seed: int, form: str = "") -> "subprocess.Popen[bytes]":
+    """Sends half of the traffic."""
+    line = f"--json load --keys genesis --snapshot genesis --rate {OPTIONS.rate // 2} --duration 5000s {form}"
+    with open(f"load-{seed}.json", "w") as report:
+        return start(
+            f"{line} --seed {seed} --record load-{seed}.jsonl --node {','.join(urls())}", stdout=report
+        )
 
 
 def send() -> None:
@@ -170,31 +176,25 @@ def send() -> None:
     answer(OPTIONS.follower, "/v1/node")
     call("deploy found --dir hosts")
     await_block(1)
-    traffic = f"--keys genesis --snapshot genesis --rate {OPTIONS.rate} --seed 7 --duration 5000s"
-    with open("load.json", "w") as report:
-        load = start(f"--json load {traffic} --record load.jsonl --node {','.join(urls())}", stdout=report)
+    loads = [load(7), load(8, "--envelopes --payment-ids")]
 
-    # The ceilings make each migration last until its last fault. There are two items for each account.
-    propose("v2", f"--items-per-block {OPTIONS.accounts // 5}")
+    # A ceiling would also limit what is converted in the notice, so only the fold has one. It lasts until the last fault.
+    propose("v2")
     await_finish(2)
-    fold = ENACTMENTS["v3"]
-    await_block(fold - TRIAL_BLOCKS - NOTICE_BLOCKS - 6)
-    propose("v3")
-    await_block(fold)
-    status = status_when(
-        lambda it: it["height"] >= fold + CEILING_FROM or it["migration"]["permille_done"] > 500
-    )
-    decide(f"pace --items-per-block {status['migration']['remaining'] // 60}")
-    await_block(fold + REPLACED_AT - 2)
+    propose("v3", f"--items-per-block {OPTIONS.accounts // 12}")
+    await_block(FOLD)
+    decide(f"pace --items-per-block {OPTIONS.accounts // 100}")
+    await_block(REPLACED_AT - 2)
     decide(
-        f"roster --height {fold + NEWCOMER_VOTES_AT} --add-validator newcomer/card.json --remove-validator {leaver}"
+        f"roster --height {NEWCOMER_VOTES_AT} --add-validator newcomer/card.json --remove-validator {leaver}"
     )
-    await_block(fold + CEILING_UNTIL - 1)
+    await_block(CEILING_UNTIL - 1)
     decide("pace --unlimited")
 
     await_block(await_finish(3) + 3)
-    load.send_signal(signal.SIGINT)
-    print("load ended with", load.wait(), flush=True)
+    for process in loads:
+        process.send_signal(signal.SIGINT)
+    print("the loads ended with", *(process.wait() for process in loads), flush=True)
     audit = start(f"verify --snapshot genesis --chain-id {chain()} --node {OPTIONS.follower}")
     print("verify ended with", audit.wait(), flush=True)
 
@@ -207,7 +207,8 @@ if __name__ == "__main__":
     parser.add_argument("step", choices=steps)
     parser.add_argument("--follower", required=True, help="the URL that the follower is to have")
     parser.add_argument("--runtimes", type=Path, required=True, help="the modules' folder")
-    parser.add_argument("--accounts", type=int, default=20_000_000)
+    parser.add_argument("--accounts", type=int, default=5_000_000)
+    parser.add_argument("--block-time", default="6s")
     parser.add_argument("--rate", type=int, default=3000, help="transfers a second")
     parser.add_argument(
         "--replaced", type=int, default=10, help="the line of urls.txt, from 0, that inject.py replaces"

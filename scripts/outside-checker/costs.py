@@ -4,7 +4,7 @@ A validator must be level within its downtime and 10 blocks. It is level once it
 block of the tip, and no longer waits for staging. No block may pass the budget, with such waits included,
 except on a validator between a fault's start and that deadline. A fault that hits all excuses only the waits.
 If another fault hits a validator before its deadline, it must be level by the later of the two.
-Each fault must meet a migration, no node may exit by itself, and each must keep what it showed before a power loss.
+Each fault must meet a notice or a migration, no node may exit by itself, and each must keep what it showed before a power loss.
 """
 
 import argparse
@@ -19,6 +19,7 @@ from datetime import datetime
 from pathlib import Path
 
 from cut import QUERY
+from inject import FOLD, NOTICE, V2
 from judge import Events, Json, answers, first_shown, load
 
 BLOCK_SECONDS, BUDGET_MS = 6, 2000
@@ -100,6 +101,23 @@ def last_answers(events: Events, folders: dict[str, Path], rows: Path) -> int:
     return len(wrong)
 
 
+def forgotten(events: Events, faults: dict[str, Fault]) -> int:
+    """Counts the validators that showed less staged work after a mere restart in a notice than they had called saved."""
+    polls = defaultdict(list)
+    for poll in events["node"]:
+        polls[poll["node"]] += [poll] * (poll["saved"] is not None)
+    kept = {}
+    for name in ("power loss in a notice", "back up", "kill f in a trial"):
+        for node, (start, end) in faults[name].spans.items():
+            before = next((it["saved"] for it in reversed(polls[node]) if start - 2 < it["at"] < start), 0)
+            after = next((it["saved"] for it in polls[node] if it["sent"] > end), 0)
+            if before:
+                kept[name, node] = (before, after)
+    less = {place: counts for place, counts in kept.items() if counts[1] < counts[0]}
+    print(f"{len(kept)} restarts met saved work", f"BROKEN: less was left: {less}" if less else "")
+    return len(less)
+
+
 def read_blocks(folder: Path) -> list[Json]:
     """Each time that the node ran a block. One with an old disk runs some twice."""
     lines = [line for line in (folder / "node.log").open() if "committed height" in line]
@@ -151,7 +169,7 @@ def report(events: Events, folders: dict[str, Path], faults: dict[str, Fault]) -
             for height in (first - 2, first - 1, *during)
             if height > 0
         ]
-        missed = name != "back up" and not any(left[1:])
+        missed = not any(left[1:]) and not any(0 <= it - first < NOTICE for it in (V2, FOLD))
         print(
             f"{name}: {len(level)} hit for {repair - start:.0f} s, blocks {first} to {last},",
             f"{left[1]} items left after a block of {max(0, left[0] - left[1])},",
@@ -159,7 +177,7 @@ def report(events: Events, folders: dict[str, Path], faults: dict[str, Fault]) -
             f"level after {max(level[node] - fault.spans[node][1] for node in level):.0f} s,",
             f"slowest payment {max(waits, default=0):.0f} s",
             f"BROKEN: level too late: {late}" if late else "",
-            "BROKEN: met no migration" if missed else "",
+            "BROKEN: met no upgrade" if missed else "",
         )
         broken += len(late) + missed
     runs = [block for own in blocks.values() for block in own]
@@ -180,7 +198,7 @@ def report(events: Events, folders: dict[str, Path], faults: dict[str, Fault]) -
             ]
             print(f"hit by {excuses}:" if excuses else "BROKEN: over budget:", node, block)
             broken += not excuses
-    return broken + mishaps(folders, headers)
+    return broken + forgotten(events, faults) + mishaps(folders, headers)
 
 
 if __name__ == "__main__":

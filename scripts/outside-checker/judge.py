@@ -97,9 +97,9 @@ def finality(events: Events) -> Problems:
     rejected = {event["id"] for event in events["rejected"]}
     accepted = {event["id"] for event in events["accepted"]}
     yield from (("an accepted payment never ran", name) for name in sorted(accepted - ran.keys()))
+    own = signers_of(events).keys() & ran.keys()
+    yield from (("not found after the faults", ran[name]) for name in sorted(own - asked))
     for call in events["signed"]:
-        if call["id"] in ran and call["id"] not in asked:
-            yield "not found after the faults", call
         if call["id"] not in ran and call["id"] not in rejected:
             yield "a payment never ran", call
 

@@ -120,7 +120,8 @@ async def watch(url: str) -> None:
         sent = time.time()
         if state := await node.ask("/v1/node"):
             height, condition = state["applied_height"], state["condition"]
-            note("node", node=url, sent=sent, height=height, condition=condition, voting=state["voting"])
+            shown = {"voting": state["voting"], "saved": (state["staging"] or {}).get("saved_items")}
+            note("node", node=url, sent=sent, height=height, condition=condition, **shown)
             await node.read(any_query())
             if height > seen:
                 await node.block(seen := max(seen + 1, height - 30))
