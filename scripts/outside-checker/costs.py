@@ -105,7 +105,8 @@ def forgotten(events: Events, faults: dict[str, Fault]) -> int:
     """Counts the validators that showed less staged work after a mere restart in a notice than they had called saved."""
     polls = defaultdict(list)
     for poll in events["node"]:
-        polls[poll["node"]] += [poll] * (poll["saved"] is not None)
+        if poll["saved"] is not None:
+            polls[poll["node"]].append(poll)
     kept = {}
     for name in ("power loss in a notice", "back up", "kill f in a trial"):
         for node, (start, end) in faults[name].spans.items():
