@@ -20,7 +20,9 @@ def edit_header(**fields: object) -> Callable[[Events], None]:
     """Makes every node tell the same lie about one block."""
 
     def plant(events: Events) -> None:
-        height = max(events["block"], key=lambda block: block["migration"]["swept"])["height"]
+        # A migration can end at its H, whose counters follow no earlier ones.
+        later = (block for block in events["block"] if block["height"] not in dict(options.code))
+        height = max(later, key=lambda block: block["migration"]["swept"])["height"]
         for block in events["block"]:
             target = block if fields.keys() <= block.keys() else block["migration"]
             target.update(fields if block["height"] == height else {})
