@@ -301,14 +301,15 @@ class Day:
         load = self.load(1, 86_400, "--faults", "faults.jsonl", "--payday", f"{payday}s")
         self.begin(load)
         for name in self.options.to:
-            if not (has_finished := self.change(name)):
+            has_finished, finished = self.change(name), time.monotonic()
+            if not has_finished:
                 break
             if payday:
                 time.sleep(payday)
                 self.await_backlog()
             self.await_votes()
             payday = 0
-        time.sleep(4 * POLL_SECONDS)
+        time.sleep(max(4 * POLL_SECONDS, finished + self.options.after - time.monotonic()))
         load.send_signal(signal.SIGINT)
         with ThreadPoolExecutor() as pool:
             audit = pool.submit(self.audit) if has_finished else None
@@ -350,6 +351,9 @@ def traffic_options() -> argparse.ArgumentParser:
         default=0,
         const=PAYDAY_SECONDS,
         help="double the traffic as the region returns from the first migration (for %(const)s)",
+    )
+    traffic.add_argument(
+        "--after", type=float, default=0, help="the least seconds of traffic after the last change"
     )
     traffic.add_argument(
         "--cut", type=float, default=600, help="seconds to give a change, or a backlog (%(default)s)"

@@ -163,12 +163,16 @@ pub async fn submit(session: &Session, node: usize, batch: Batch) -> (Batch, boo
     let mut by_answer: BTreeMap<Answer<()>, Vec<Hash>> = BTreeMap::new();
     let mut again = Vec::new();
     let mut open = session.open.lock();
+    let hold = |entry: &mut Open| {
+        entry.holder = Some((node, outages));
+        target.has_taken.store(true, Relaxed);
+    };
     for (signed, answer) in batch.into_iter().zip(answers) {
         let id = signed.id;
         if answer.as_ref().is_err_and(|error| error.is(Cause::Queued))
             && let Some(entry) = open.get_mut(&id)
         {
-            entry.holder = Some((node, outages));
+            hold(entry);
         }
         let answer = match answer {
             Ok(given) if given == id => Answer::Given(()),
@@ -178,7 +182,7 @@ pub async fn submit(session: &Session, node: usize, batch: Batch) -> (Batch, boo
         let is_old_news = matches!(answer, Answer::Refused(_))
             && signed.refusals.fetch_add(1, Relaxed) >= RECORDED_REFUSALS;
         match (&answer, open.get_mut(&id)) {
-            (Answer::Given(()), Some(entry)) => entry.holder = Some((node, outages)),
+            (Answer::Given(()), Some(entry)) => hold(entry),
             (Answer::Rejected(_), Some(Open { holder: None, .. })) => drop(open.remove(&id)),
             (Answer::Refused(_) | Answer::Silent(_), Some(_)) => again.push(signed),
             _ => {}

@@ -78,6 +78,8 @@ pub struct Target {
     pub serving: AtomicBool,
     /// How often it has failed to. Each time, it may have lost its pool.
     pub outages: AtomicU64,
+    /// Whether it has taken a transaction since it was last found to be away.
+    pub has_taken: AtomicBool,
     /// For submissions, and for reads, so that neither waits for the other.
     pub slots: Semaphore,
     pub read_slots: Semaphore,
@@ -146,6 +148,7 @@ impl Session {
             floor: AtomicU64::new(0),
             serving: AtomicBool::new(true),
             outages: AtomicU64::new(0),
+            has_taken: AtomicBool::new(false),
             slots: Semaphore::new(REQUESTS_PER_NODE),
             read_slots: Semaphore::new(REQUESTS_PER_NODE),
         };

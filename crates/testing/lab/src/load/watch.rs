@@ -52,7 +52,10 @@ pub async fn watch_node(session: Arc<Session>, node: usize, mut height: Height) 
         }
         let Some(shown) = ask_block(&session, node, height, POLL).await else {
             target.outages.fetch_add(u64::from(target.serving.swap(false, Relaxed)), Relaxed);
-            deliver::resend_orphans(&session);
+            // The search holds up all sending, and an absent node comes here several times a second.
+            if target.has_taken.swap(false, Relaxed) {
+                deliver::resend_orphans(&session);
+            }
             sleep(REST).await;
             continue;
         };
