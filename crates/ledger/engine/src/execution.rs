@@ -51,7 +51,7 @@ impl<'a> Execution<'a> {
         stored: Stored<'a>,
         schedules: Schedules,
     ) -> Result<Self, Fault> {
-        let definers = stage.system.v4.catalog.current.compiled(|hash| parent.compiled(hash))?;
+        let definers = stage.system.catalog.current.compiled(|hash| parent.compiled(hash))?;
         let block = Block { height: parent.height() + 1, time_ms: schedules.time_ms };
         let inverse = stage.system.inverse(|hash| parent.compiled(hash))?;
         let logic = Logic { runtime, rules: stage.system.rules(), inverse, definers };

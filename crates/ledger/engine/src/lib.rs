@@ -68,4 +68,4 @@ pub use replay::Replay;
 pub use runtimes::Runtimes;
 pub use state::State;
 pub use stepwise_vm::Place;
-pub use system::{Ended, Ending, Pending, Protocols, SinceV2, SinceV4, System};
+pub use system::{Ended, Ending, Pending, Protocols, System};

@@ -1,20 +1,21 @@
 //! The keys of the system range, and typed access to them.
 
 use crate::{
-    Fault, Keyring, Owner, Parked, PaymentRecord, Protocols, SigningKeys, System, item::account_key,
-    migration::fold::Bookmark, migration::handovers::Handover, registers::Filing,
+    Fault, Holds, Keyring, Owner, Parked, PaymentRecord, Protocols, Scheduled, SigningKeys, System, WayBack,
+    item::account_key, migration::fold::Bookmark, migration::handovers::Handover, registers::Filing,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::{Range, Tree};
 use stepwise_types::{
-    Epoch, Genesis, Hash, Height, Outcome, PublicKey, Receipt, encode, governance::Decision, reason::in_words,
+    Epoch, Genesis, Hash, Height, Outcome, PublicKey, Receipt, RosterChange, correction::Correcting, encode,
+    governance::Decision, reason::in_words,
 };
 
 /// The key of the [`System`] record. Its name carries the version of all records here.
 const SYSTEM: &[u8] = b"system-v1";
-const SINCE_V2: &[u8] = b"system-v2";
+const GOVERNED: &[u8] = b"system-v2";
 const CORRECTION_FOLLOWS: &[u8] = b"correction-follows";
 const WRITES_LISTED_FROM: &[u8] = b"writes-listed-from";
 const WRITTEN: &[u8] = b"written/";
@@ -49,6 +50,12 @@ const BOOKMARK: &[u8] = b"bookmark-v1/";
 
 /// The genesis document and the open motions can outgrow a record, so they are stored in parts.
 const PART_BYTES: usize = 1 << 20;
+
+/// What protocol 2 added, with the number of the epoch. It is a record of its own.
+type Governed = (Holds, Option<Correcting>, u64, Option<Scheduled<RosterChange>>);
+
+/// What protocol 4 added. Queries need it, so it is a part of the [`SYSTEM`] record.
+type Queried = (Option<WayBack>, bool, BTreeMap<u8, Vec<u8>>);
 
 /// The two tables of outcomes. Each is in the order of the heights through which they are kept.
 #[derive(Clone, Copy)]
@@ -117,10 +124,13 @@ impl Changes {
             }
         }
         // Each later part is there only if it, or one after it, has more than its default.
+        let first = encode(&rest);
+        let queried: Queried = (rest.way_back, rest.pending_reverts, rest.due);
+        let governed: Governed = (rest.holds, rest.correction, rest.epoch.number, rest.roster_change);
         let parts = [
-            (encode(&rest), true),
-            (encode(&rest.v4), rest.v4 != Default::default()),
-            (encode(&rest.v4.catalog), rest.v4.catalog != Default::default()),
+            (first, true),
+            (encode(&queried), queried != Default::default()),
+            (encode(&rest.catalog), rest.catalog != Default::default()),
             (encode(&rest.ownership), rest.ownership != Default::default()),
         ];
         let count = 1 + parts.iter().rposition(|(_, is_used)| *is_used).unwrap_or(0);
@@ -130,7 +140,7 @@ impl Changes {
         self.unless_default(TIMING, &system.timing);
         self.unless_default(CAPACITY, &system.capacity);
         self.unless_default(SUBJECTS, &system.ballots.subjects);
-        self.unless_default(SINCE_V2, &system.v2);
+        self.unless_default(GOVERNED, &governed);
         self.unless_default(CORRECTION_FOLLOWS, &system.correction_follows);
         self.unless_default(WRITES_LISTED_FROM, &system.writes_listed_from);
         if let Some(epoch) = &system.next_epoch {
@@ -327,7 +337,9 @@ fn protocols(tree: &Tree) -> Result<Protocols, Fault> {
 
 pub(crate) fn system(tree: &Tree, genesis: &Genesis) -> Result<System, Fault> {
     let (protocols, mut system) = (protocols(tree)?, system_for_queries(tree)?);
-    (system.protocols, system.v2) = (protocols, record(tree, SINCE_V2)?.unwrap_or_default());
+    let (holds, correction, number, roster_change): Governed = record(tree, GOVERNED)?.unwrap_or_default();
+    (system.holds, system.correction, system.roster_change) = (holds, correction, roster_change);
+    system.protocols = protocols;
     system.timing = record(tree, TIMING)?.unwrap_or_default();
     system.capacity = record(tree, CAPACITY)?.unwrap_or_default();
     system.correction_follows = record(tree, CORRECTION_FOLLOWS)?.flatten();
@@ -344,9 +356,9 @@ pub(crate) fn system(tree: &Tree, genesis: &Genesis) -> Result<System, Fault> {
     if !motions.is_empty() {
         system.ballots.open = decode(&motions)?;
     }
-    let current = epoch(tree, genesis, system.v2.epoch)?;
+    let current = epoch(tree, genesis, number)?;
     system.epoch = Arc::new(current.ok_or_else(|| Fault::Inconsistent("the epoch has no record".into()))?);
-    system.next_epoch = epoch(tree, genesis, system.v2.epoch + 1)?.map(Arc::new);
+    system.next_epoch = epoch(tree, genesis, number + 1)?.map(Arc::new);
     Ok(system)
 }
 
@@ -356,9 +368,10 @@ pub(crate) fn system_for_queries(tree: &Tree) -> Result<System, Fault> {
     let mut rest = bytes.as_deref().ok_or_else(|| Fault::Inconsistent("no system record".into()))?;
     let mut system = System::deserialize(&mut rest).map_err(undecodable)?;
     if !rest.is_empty() {
-        system.v4 = BorshDeserialize::deserialize(&mut rest).map_err(undecodable)?;
+        (system.way_back, system.pending_reverts, system.due) =
+            Queried::deserialize(&mut rest).map_err(undecodable)?;
         if !rest.is_empty() {
-            system.v4.catalog = BorshDeserialize::deserialize(&mut rest).map_err(undecodable)?;
+            system.catalog = BorshDeserialize::deserialize(&mut rest).map_err(undecodable)?;
         }
         if !rest.is_empty() {
             system.ownership = decode(rest)?;

@@ -104,7 +104,7 @@ impl Replay {
         let unknown = || Fault::Inconsistent("a module that a return or a register needs has not run".into());
         let compiled = |hash: &Hash| self.modules.get(hash).cloned().ok_or_else(unknown);
         let (inverse, definers) =
-            (self.system.inverse(compiled)?, self.system.v4.catalog.current.compiled(compiled)?);
+            (self.system.inverse(compiled)?, self.system.catalog.current.compiled(compiled)?);
         let mut calls = Calls::new(
             Logic { runtime, rules: self.system.rules(), inverse, definers },
             stored,

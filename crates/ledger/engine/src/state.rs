@@ -65,8 +65,13 @@ impl State {
             protocols: Default::default(),
             timing: Default::default(),
             capacity: Default::default(),
-            v2: Default::default(),
-            v4: Default::default(),
+            holds: Holds::default(),
+            correction: None,
+            roster_change: None,
+            way_back: None,
+            pending_reverts: false,
+            catalog: Default::default(),
+            due: Default::default(),
             ownership: Default::default(),
             correction_follows: None,
             writes_listed_from: None,
@@ -75,9 +80,9 @@ impl State {
             keyring: Default::default(),
         };
         system.adopt(genesis.params.protocol)?;
-        system.v2.holds = Holds::at_genesis(&genesis.held_calls).map_err(Fault::Inconsistent)?;
+        system.holds = Holds::at_genesis(&genesis.held_calls).map_err(Fault::Inconsistent)?;
         let runtime = runtimes.compile(code)?;
-        system.v4.catalog.current = crate::registers::Defined::by(genesis.code_hash, runtime.manifest());
+        system.catalog.current = crate::registers::Defined::by(genesis.code_hash, runtime.manifest());
         // A genesis folder has no validators, and its protocol is chosen when it founds a network.
         if runtime.manifest().needs_registers()
             && !system.rules().keeps_registers
@@ -265,7 +270,7 @@ impl State {
 
     /// The calls that the next block must leave out.
     pub fn holds(&self) -> &Holds {
-        &self.system.v2.holds
+        &self.system.holds
     }
 
     /// The members' ids, in order.

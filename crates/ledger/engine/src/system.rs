@@ -2,18 +2,19 @@
 
 use crate::{
     Ballots, Capacity, Cursor, Holds, Jobs, Keyring, Migration, Ownership, Reports, Scheduled, Timing,
-    WayBack,
+    WayBack, registers::Catalog,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 use stepwise_types::{
     Epoch, Hash, Height, Layout, Params, Progress, Protocol, PublicKey, RosterChange, Rules, Unsupported,
+    correction::Correcting,
     governance::{Authorization, ChangeKind, Mode, Readiness, Upgrade},
     limits::ROLL_CALL_BLOCKS,
     reason::Reason,
 };
 
-/// The chain's current rules and the state of their change.
+/// The chain's current rules and the state of their change. `records.rs` stores the fields that the derived encoding skips.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct System {
     /// The code that runs.
@@ -30,29 +31,43 @@ pub struct System {
     pub ended: Option<Ended>,
     /// The latest migration, open or finished.
     pub migration: Option<Migration>,
-    /// The node's own rules. They have a record of their own, which every version can read.
+    /// The node's own rules.
     #[borsh(skip)]
     pub protocols: Protocols,
-    /// The block time. Its record is absent until a motion authorizes a change.
+    /// The block time.
     #[borsh(skip)]
     pub timing: Timing,
-    /// The capacity. Its record is absent until a motion authorizes a change.
+    /// The capacity.
     #[borsh(skip)]
     pub capacity: Capacity,
-    /// What only protocol 2 has. Its record is absent while every field has its default.
+    /// The calls that later blocks must leave out.
     #[borsh(skip)]
-    pub v2: SinceV2,
-    /// What only protocol 4 has. Queries need it, so it follows the fields above in their record, unless it is the default.
+    pub holds: Holds,
+    /// The latest correction of a conversion.
     #[borsh(skip)]
-    pub v4: SinceV4,
-    /// Which modules say who owns a header. Queries need it too, so it ends that record, unless it is the default.
+    pub correction: Option<Correcting>,
+    /// The latest authorized change of validators or operators.
+    #[borsh(skip)]
+    pub roster_change: Option<Scheduled<RosterChange>>,
+    /// What the latest change of layout replaced, if that change was provisional.
+    #[borsh(skip)]
+    pub way_back: Option<WayBack>,
+    /// Whether the pending code is stored, and has an inverse.
+    #[borsh(skip)]
+    pub pending_reverts: bool,
+    /// The registers.
+    #[borsh(skip)]
+    pub catalog: Catalog,
+    /// The record that each schedule's cursor passed last, by its number.
+    #[borsh(skip)]
+    pub due: BTreeMap<u8, Vec<u8>>,
+    /// Which modules say who owns a header.
     #[borsh(skip)]
     pub ownership: Ownership,
-    /// The [mark](stepwise_types::correction::Correcting::mark) of the correction that the latest one replaced,
-    /// from protocol 3 on. It has a record of its own.
+    /// The [mark](Correcting::mark) of the correction that the latest one replaced.
     #[borsh(skip)]
     pub correction_follows: Option<Hash>,
-    /// The first block whose writes are listed for a correction, from protocol 6 on. It has a record of its own.
+    /// The first block whose writes are listed for a correction.
     #[borsh(skip)]
     pub writes_listed_from: Option<Height>,
     /// The validators and operators. Each epoch after the first has a record of its own, for good.
@@ -64,33 +79,6 @@ pub struct System {
     /// The members' keys. Each member that has changed them has a record of its own.
     #[borsh(skip)]
     pub keyring: Keyring,
-}
-
-/// The part of [`System`] that protocol 2 added.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SinceV2 {
-    /// The calls that later blocks must leave out.
-    pub holds: Holds,
-    /// The latest correction of a conversion.
-    pub correction: Option<stepwise_types::correction::Correcting>,
-    /// The number of the epoch.
-    pub epoch: u64,
-    /// The latest authorized change of validators or operators.
-    pub roster_change: Option<Scheduled<RosterChange>>,
-}
-
-/// The part of [`System`] that protocol 4 added.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SinceV4 {
-    /// What the latest change of layout replaced, if that change was provisional.
-    pub way_back: Option<WayBack>,
-    /// Whether the pending code is stored, and has an inverse.
-    pub pending_reverts: bool,
-    /// The registers. They end the record, unless they are the default.
-    #[borsh(skip)]
-    pub catalog: crate::registers::Catalog,
-    /// The record that each schedule's cursor passed last, by its number.
-    pub due: std::collections::BTreeMap<u8, Vec<u8>>,
 }
 
 /// The protocol in force, those before it, and its latest change. Every version encodes this alike.
@@ -193,7 +181,7 @@ impl System {
 
     /// The change of validators or operators that has not ended.
     pub fn pending_roster(&self) -> Option<&Scheduled<RosterChange>> {
-        self.v2.roster_change.as_ref().filter(|change| change.is_pending())
+        self.roster_change.as_ref().filter(|change| change.is_pending())
     }
 
     /// The pending changes, each with its deadline.
@@ -233,7 +221,7 @@ impl System {
         let protocol = self.protocols.change.as_mut().and_then(|change| change.pending_as(sequence));
         let timing = self.timing.change.as_mut().and_then(|change| change.pending_as(sequence));
         let capacity = self.capacity.change.as_mut().and_then(|change| change.pending_as(sequence));
-        let roster = self.v2.roster_change.as_mut().and_then(|change| change.pending_as(sequence));
+        let roster = self.roster_change.as_mut().and_then(|change| change.pending_as(sequence));
         protocol.or(timing).or(capacity).or(roster)
     }
 
@@ -247,8 +235,8 @@ impl System {
         self.protocols.pending_mut().into_iter().for_each(|change| change.reports.keep(&epoch));
         self.timing.pending_mut().into_iter().for_each(|change| change.reports.keep(&epoch));
         self.capacity.pending_mut().into_iter().for_each(|change| change.reports.keep(&epoch));
-        self.v2.roster_change.iter_mut().for_each(|change| change.ending = Some(Ending::Enacted));
-        (self.v2.epoch, self.epoch) = (epoch.number, epoch);
+        self.roster_change.iter_mut().for_each(|change| change.ending = Some(Ending::Enacted));
+        self.epoch = epoch;
     }
 
     /// Locks the pending change of roster in, if the old validators can end their epoch and the new ones can start theirs.
@@ -304,7 +292,7 @@ impl System {
         let filing = self.lead_registers(&upgrade, converts_from);
         let binds_ceiling = self.rules().binds_latest_ceiling && ceiling != Default::default();
         if layout != self.layout {
-            self.v4.due.clear();
+            self.due.clear();
             self.writes_listed_from = None;
             // Before F, a return finds these in its layout already.
             let Progress { remaining, parked, .. } = self.progress();
@@ -346,7 +334,7 @@ impl System {
     pub(crate) fn pass_deadline(&mut self, height: Height) {
         let (rules, validators) = (self.rules(), &self.epoch.clone());
         let lapse = |reason| Ending::Lapsed(rules.stored(reason));
-        if let Some(change) = self.v2.roster_change.as_mut().filter(|change| change.is_pending())
+        if let Some(change) = self.roster_change.as_mut().filter(|change| change.is_pending())
             && rules.dates_readiness
             && change.deadline == height + ROLL_CALL_BLOCKS
         {
@@ -354,7 +342,7 @@ impl System {
         }
         if self.pending_roster().is_some_and(|change| change.deadline == height) {
             let ending = self.lock_roster().err().map(lapse);
-            self.v2.roster_change.iter_mut().for_each(|change| change.ending = ending.clone());
+            self.roster_change.iter_mut().for_each(|change| change.ending = ending.clone());
         }
         if let Some(change) = self.protocols.pending_mut().filter(|change| change.deadline == height) {
             change.ending = change.reports.shortfall(validators).map(lapse);
@@ -379,7 +367,7 @@ impl System {
     }
 
     pub(crate) fn end(&mut self, height: Height, ending: Ending) {
-        (self.v4.pending_reverts, self.v4.catalog.pending) = Default::default();
+        (self.pending_reverts, self.catalog.pending) = Default::default();
         self.ended = self.pending.take().map(|pending| Ended { pending, height, ending });
     }
 }

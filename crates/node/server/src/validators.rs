@@ -118,7 +118,7 @@ fn pending_changes(state: &State) -> Vec<(ChangeKind, &Reports)> {
         // No validator can report on a module that it does not have.
         system.pending.as_ref().filter(|it| it.code_stored).map(|it| (ChangeKind::Upgrade, &it.reports)),
         open(ChangeKind::Protocol, &system.protocols.change),
-        open(ChangeKind::Roster, &system.v2.roster_change),
+        open(ChangeKind::Roster, &system.roster_change),
         open(ChangeKind::BlockTime, &system.timing.change),
         open(ChangeKind::Capacity, &system.capacity.change),
     ];

@@ -150,7 +150,7 @@ pub fn rules(app: &App, state: &State, absent: &Absent) -> api::ProtocolStatus {
 
 /// Newcomers report on a pending change too.
 pub fn roster_change(app: &App, state: &State, absent: &Absent) -> Option<api::Scheduled<RosterChange>> {
-    let (change, epoch) = (state.system().v2.roster_change.as_ref()?, state.epoch());
+    let (change, epoch) = (state.system().roster_change.as_ref()?, state.epoch());
     let newcomers = change
         .to
         .add_validators
@@ -194,7 +194,7 @@ fn scheduled<T: Clone>(
 }
 
 pub fn correction(state: &State) -> Option<Correcting> {
-    state.system().v2.correction.clone().map(|mut correction| {
+    state.system().correction.clone().map(|mut correction| {
         correction.failure.iter_mut().for_each(|failure| failure.reason = in_words(failure.reason.clone()));
         correction
     })

@@ -106,7 +106,7 @@ impl Numbering<'_> {
         let (block, mut counted) = (self.index.stamp(run, height)?.hash, self.index.conversions.lock());
         let conversions = counted.entry(block).or_default();
         let system = self.chain.state.system();
-        let basis = (system.code_hash, system.v2.correction.clone());
+        let basis = (system.code_hash, system.correction.clone());
         if conversions.basis != basis {
             *conversions = Conversions { basis, ..Conversions::default() };
         }

@@ -55,7 +55,7 @@ struct Cursor<'s> {
 impl Schedules {
     /// `system` is the state at the block's start, before its sweep and its motions.
     pub fn new(system: &System, time_ms: u64) -> Self {
-        let is_free = |it: &Register| !system.v2.holds.covers(&[KIND, it.name()].map(str::to_owned));
+        let is_free = |it: &Register| !system.holds.covers(&[KIND, it.name()].map(str::to_owned));
         Self { open: complete(system).filter(is_free).collect(), time_ms }
     }
 
@@ -106,14 +106,14 @@ impl Schedules {
             dues.push(Cursor::new(schedule, self.time_ms, system).lead(calls, has_room)?);
         }
         dues.retain(|due| due.passed > 0);
-        system.v4.due.retain(|_, last| !last.is_empty());
+        system.due.retain(|_, last| !last.is_empty());
         Ok(dues)
     }
 }
 
 impl<'s> Cursor<'s> {
     fn new(schedule: Register, time_ms: u64, system: &'s mut System) -> Self {
-        Self { schedule, time_ms, last: system.v4.due.entry(schedule.number).or_default(), laps: 0 }
+        Self { schedule, time_ms, last: system.due.entry(schedule.number).or_default(), laps: 0 }
     }
 
     /// The record whose turn it is.

@@ -80,11 +80,8 @@ impl Watch {
         for (Rewritten { account, is_corrected, .. }, owners) in
             headers.iter().zip(owners).filter(|(_, [was, is])| was != is)
         {
-            let is_by_call = if self.is_exact {
-                !is_corrected
-            } else {
-                system.v2.correction == parent.system().v2.correction
-            };
+            let is_by_call =
+                if self.is_exact { !is_corrected } else { system.correction == parent.system().correction };
             if is_by_call {
                 changes.change_of_owner(&account_key(account), parent.height() + 1, owners);
             } else if let Some(height) = first_move_by_correction(parent, system, account)? {
@@ -98,7 +95,7 @@ impl Watch {
 /// A correction sets an owner as of its upgrade's block, and mostly takes a change back. This gives that block if the
 /// upgrade is known to have made none, so that the blocks before it stay with their owner.
 fn first_move_by_correction(parent: &State, system: &System, account: &str) -> Result<Option<Height>, Fault> {
-    let height = system.v2.correction.as_ref().map(|it| it.terms.enactment_height);
+    let height = system.correction.as_ref().map(|it| it.terms.enactment_height);
     let changes = [parent.handovers_of(account)?, parent.former_owners(account)?].concat();
     Ok(height.filter(|height| {
         system.ownership.checked.first() == Some(height) && changes.iter().all(|(since, _)| since < height)

@@ -108,7 +108,7 @@ pub(crate) fn check_cancellation(system: &System, motion: &Motion) -> Result<(),
         system.protocols.change.as_ref().map(|it| it.sequence),
         system.timing.change.as_ref().map(|it| it.sequence),
         system.capacity.change.as_ref().map(|it| it.sequence),
-        system.v2.roster_change.as_ref().map(|it| it.sequence),
+        system.roster_change.as_ref().map(|it| it.sequence),
     ];
     if !motion.plainly_cancels(target, deadline, latest.into_iter().flatten().max().unwrap_or(0)) {
         return Err(Stale(format!(

@@ -26,7 +26,7 @@ const MAX_PROOF: usize = u64::BITS as usize;
 impl System {
     /// The last correction that was authorized for the latest migration.
     pub fn latest_correction(&self) -> Option<&Correcting> {
-        self.v2.correction.as_ref().filter(|latest| self.is_about_latest_migration(&latest.terms))
+        self.correction.as_ref().filter(|latest| self.is_about_latest_migration(&latest.terms))
     }
 
     /// The same, unless it is [settled](Correcting::is_settled).
@@ -38,7 +38,7 @@ impl System {
     /// rewritten after the calls were computed.
     pub(crate) fn spares_correction(&self, action: &Action) -> Result<(), String> {
         if action.gets_past_hold()
-            && self.v2.holds.all
+            && self.holds.all
             && self.latest_correction().is_some_and(Correcting::is_running)
         {
             return Err(Reason::CorrectionHeld.into());
@@ -89,7 +89,7 @@ impl System {
             latest.terms.root == terms.root
                 && (!is_guarded || latest.terms.enactment_height == terms.enactment_height)
         };
-        if let Some(same) = self.v2.correction.as_mut().filter(is_same) {
+        if let Some(same) = self.correction.as_mut().filter(is_same) {
             (same.is_stopped, same.failure) = (false, None);
             return Ok(());
         }
@@ -98,13 +98,13 @@ impl System {
         }
         self.correction_follows = self.latest_correction().filter(|_| is_guarded).map(Correcting::mark);
         let ahead = Default::default();
-        self.v2.correction =
+        self.correction =
             Some(Correcting { terms: *terms, next: 0, ahead, is_stopped: false, failure: None });
         Ok(())
     }
 
     pub(crate) fn stop_correction(&mut self) -> Result<(), String> {
-        match self.v2.correction.as_mut().filter(|latest| !latest.is_finished()) {
+        match self.correction.as_mut().filter(|latest| !latest.is_finished()) {
             Some(open) => open.is_stopped = true,
             None if self.writes_listed_from.is_some() => {}
             None => return Err(Reason::NoCorrection.into()),
@@ -120,7 +120,7 @@ impl System {
 
     /// Whether the next block can hold this call.
     pub(crate) fn check_correction(&self, proven: &CorrectionCall) -> Result<(), MessageError> {
-        let Some(latest) = &self.v2.correction else {
+        let Some(latest) = &self.correction else {
             return Err(Invalid("no correction is authorized".into()));
         };
         let is_bounded = proven.call.len() <= MAX_CALL_BYTES && proven.proof.len() <= MAX_PROOF;
@@ -147,7 +147,7 @@ impl System {
 
     /// Records how a checked call ended. One that fails is never passed over.
     pub(crate) fn count_correction(&mut self, index: u64, failure: Option<String>) {
-        let latest = self.v2.correction.as_mut().expect("the call was checked against it");
+        let latest = self.correction.as_mut().expect("the call was checked against it");
         latest.failure = failure.map(|reason| CorrectionFailure { index, code_hash: self.code_hash, reason });
         if latest.failure.is_none() {
             latest.ahead.insert(index);

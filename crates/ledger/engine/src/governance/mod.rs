@@ -133,8 +133,8 @@ impl Governance<'_> {
             Checked::Upload(code, manifest) => {
                 let pending = system.pending.as_mut().expect(PENDING);
                 (pending.code_stored, pending.converts_from) = (true, manifest.converts_from);
-                system.v4.pending_reverts = manifest.reverts && system.rules().returns;
-                system.v4.catalog.pending = crate::registers::Defined::by(Hash::of(code), &manifest);
+                system.pending_reverts = manifest.reverts && system.rules().returns;
+                system.catalog.pending = crate::registers::Defined::by(Hash::of(code), &manifest);
                 changes.code(code);
             }
             Checked::Readiness(report) => match system.scheduled_mut(report.sequence) {
@@ -227,7 +227,7 @@ impl Governance<'_> {
             Action::Roster(terms) => {
                 system.epoch.changed(terms)?;
                 let pending = system.pending_roster();
-                system.v2.roster_change =
+                system.roster_change =
                     Some(self.schedule(system, pending, terms.clone(), terms.height, number)?);
             }
             Action::BlockTime(terms) => {
@@ -246,8 +246,8 @@ impl Governance<'_> {
                 self.cancel(system, pending)?
             }
             Action::Confirm(enacted_at) => system.confirm(*enacted_at)?,
-            Action::Hold(kind) => system.v2.holds.hold(kind.as_ref(), self.height + 1)?,
-            Action::Lift(kind) => system.v2.holds.lift(kind.as_ref())?,
+            Action::Hold(kind) => system.holds.hold(kind.as_ref(), self.height + 1)?,
+            Action::Lift(kind) => system.holds.lift(kind.as_ref())?,
             Action::BeginCorrection => system.begin_correction(self.height + 1)?,
             Action::Correct(terms) => system.authorize_correction(terms, self.height + 1)?,
             Action::StopCorrection => system.stop_correction()?,

@@ -118,7 +118,7 @@ impl State {
     /// in force, and no upgrade is pending. No network has agreed to the result, so it is for a rehearsal on a copy.
     pub fn unhindered(&self, params: Params) -> Result<Self, Fault> {
         let mut system = records::system(&self.tree, &self.genesis)?;
-        (system.pending, system.v2.holds, system.timing, system.capacity) = Default::default();
+        (system.pending, system.holds, system.timing, system.capacity) = Default::default();
         // A rehearsal's calls are unsigned, and name only their member.
         system.keyring = Default::default();
         system.block_weight = params.block_weight;
@@ -217,8 +217,8 @@ impl State {
             migration.pause = None;
         }
         system.pending = Some(self.pending(upgrade, manifest.converts_from));
-        system.v4.pending_reverts = manifest.reverts;
-        system.v4.catalog.pending = Defined::by(upgrade.code_hash, &manifest);
+        system.pending_reverts = manifest.reverts;
+        system.catalog.pending = Defined::by(upgrade.code_hash, &manifest);
         if let Some(reason) = system.unmet_need() {
             return Ok(Err(stepwise_types::reason::in_words(reason)));
         }

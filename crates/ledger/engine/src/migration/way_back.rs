@@ -38,7 +38,7 @@ impl WayBack {
 impl System {
     /// The way back, while the upgrade is provisional.
     pub fn provisional(&self) -> Option<&WayBack> {
-        self.v4.way_back.as_ref().filter(|way| way.is_open)
+        self.way_back.as_ref().filter(|way| way.is_open)
     }
 
     /// The height of the pending upgrade, if enacting it closes the way back. Of a repair that is known once it is uploaded.
@@ -81,7 +81,7 @@ impl System {
 
     /// Closes the way back from the upgrade that was enacted at this height.
     pub(crate) fn confirm(&mut self, enacted_at: Height) -> Result<(), String> {
-        let way = self.v4.way_back.as_mut().filter(|way| way.is_open).ok_or(Reason::NotProvisional)?;
+        let way = self.way_back.as_mut().filter(|way| way.is_open).ok_or(Reason::NotProvisional)?;
         if way.enacted_at != enacted_at {
             return Err(Reason::OtherProvisional.with(&[&way.enacted_at]));
         }
@@ -98,23 +98,23 @@ impl System {
         let definers = self.definers();
         self.migration.iter_mut().for_each(|migration| migration.definers.clone_from(&definers));
         self.migration.iter_mut().for_each(|migration| migration.ownership.clone_from(&self.ownership));
-        if let Some((migration, way)) = self.migration.as_mut().zip(self.v4.way_back.as_ref()) {
+        if let Some((migration, way)) = self.migration.as_mut().zip(self.way_back.as_ref()) {
             migration.reversible = way.inverses.len().min(migration.converters.len());
         }
     }
 
     /// Opens, extends or closes the way back, just before code takes over that `converts_from` a layout.
     pub(crate) fn lead_way_back(&mut self, upgrade: &Upgrade, converts_from: Option<Layout>) {
-        let (is_migrating, reverts) = (self.open_migration().is_some(), self.v4.pending_reverts);
+        let (is_migrating, reverts) = (self.open_migration().is_some(), self.pending_reverts);
         if upgrade.layout != self.layout {
-            self.v4.way_back = (upgrade.mode == Mode::Provisional).then(|| WayBack {
+            self.way_back = (upgrade.mode == Mode::Provisional).then(|| WayBack {
                 enacted_at: upgrade.height,
                 old_code: self.code_hash,
                 old_layout: self.layout,
                 inverses: vec![upgrade.code_hash],
                 is_open: true,
             });
-        } else if let Some(way) = self.v4.way_back.as_mut().filter(|way| way.is_open)
+        } else if let Some(way) = self.way_back.as_mut().filter(|way| way.is_open)
             && converts_from == Some(way.old_layout)
         {
             way.inverses.extend(reverts.then_some(upgrade.code_hash));

@@ -58,18 +58,18 @@ impl Defined {
 impl System {
     /// The registers of the layout in force.
     pub fn registers(&self) -> &[Register] {
-        &self.v4.catalog.current.registers
+        &self.catalog.current.registers
     }
 
     /// Whether the open migration builds the register with this number, so that nothing can read it yet.
     pub fn is_building(&self, number: u8) -> bool {
         self.open_migration().is_some()
-            && has(&Plan::between(&self.v4.catalog.previous.registers, self.registers()).built, number)
+            && has(&Plan::between(&self.catalog.previous.registers, self.registers()).built, number)
     }
 
     /// The modules that define the cells of the lower and of the higher layout, in the latest change between two.
     pub(crate) fn definers(&self) -> [Vec<Hash>; 2] {
-        let Catalog { current, previous, .. } = &self.v4.catalog;
+        let Catalog { current, previous, .. } = &self.catalog;
         let has_returned = self.migration.as_ref().is_some_and(crate::Migration::is_return);
         if has_returned { [current, previous] } else { [previous, current] }
             .map(|layout| layout.modules.clone())
@@ -78,7 +78,7 @@ impl System {
     /// Why the pending upgrade cannot lock in, if it needs a register that is incomplete.
     pub(crate) fn unmet_need(&self) -> Option<String> {
         let unmet =
-            self.v4.catalog.pending.registers.iter().find(|it| it.is_needed() && self.is_building(it.number));
+            self.catalog.pending.registers.iter().find(|it| it.is_needed() && self.is_building(it.number));
         unmet.map(|register| Reason::Incomplete.with(&[&register.name()]))
     }
 
@@ -89,7 +89,7 @@ impl System {
         converts_from: Option<Layout>,
     ) -> Option<Filing> {
         let (is_repair, is_allowed) = (self.is_repair(converts_from), self.rules().builds_registers_whole);
-        let Catalog { current, previous, pending } = &mut self.v4.catalog;
+        let Catalog { current, previous, pending } = &mut self.catalog;
         if upgrade.layout == self.layout {
             current.modules.extend((is_repair && !current.registers.is_empty()).then_some(upgrade.code_hash));
             return None;
@@ -124,7 +124,7 @@ impl System {
         }
         if manifest.layout == self.layout
             && self.is_repair(manifest.converts_from)
-            && self.v4.catalog.current.modules.len() > MAX_REPAIRS
+            && self.catalog.current.modules.len() > MAX_REPAIRS
         {
             return Ok(Some(format!(
                 "a layout with registers takes at most {MAX_REPAIRS} repairs: export the rules without their conversion"
@@ -202,7 +202,7 @@ impl State {
 
     /// The modules that define the cells of the layout in force, in order. There are none if it has no registers.
     pub fn definers(&self) -> Result<Vec<Runtime>, Fault> {
-        self.system().v4.catalog.current.compiled(|hash| self.compiled(hash))
+        self.system().catalog.current.compiled(|hash| self.compiled(hash))
     }
 }
 

@@ -168,7 +168,7 @@ fn a_roster_lapses_without_both_quorums_and_every_newcomer() {
         replace_the_first(&mut chain, ready);
         let system = chain.state.system();
         assert!(
-            matches!(system.v2.roster_change.as_ref().unwrap().ending, Some(Ending::Lapsed(_))),
+            matches!(system.roster_change.as_ref().unwrap().ending, Some(Ending::Lapsed(_))),
             "{ready:?}"
         );
         assert_eq!((system.epoch.number, chain.state.epoch_numbered(1).unwrap()), (0, None));

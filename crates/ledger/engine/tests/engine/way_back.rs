@@ -131,7 +131,8 @@ fn a_final_upgrade_checks_no_round_trip_and_no_write() {
         (chain.sweep(), failure(&mut chain, transfer("a1", "a2", 1000 - 888))),
         (Phase::Finished, None)
     );
-    assert_eq!(chain.state.system().v4, Default::default());
+    let system = chain.state.system().clone();
+    assert_eq!((system.way_back, system.pending_reverts, system.catalog, system.due), Default::default());
 }
 
 #[test]
@@ -334,7 +335,7 @@ fn the_bytes_of_a_confirmation_and_of_the_stored_way_back_are_pinned() {
     let [old, new] = ["marrow-v1", "marrow-v2"].map(|name| Hash::of(&code(name)).0);
     let record = chain.state.tree().get(stepwise_state::Range::System, b"system-v1").unwrap().unwrap();
     // The later fields of protocol 4 follow, and are empty.
-    let later = &stepwise_types::encode(&stepwise_engine::SinceV4::default())[2..];
+    let later = &[0; 4];
     assert!(
         record
             .ends_with(&[&[1], &enacted_at[..], &old, &[1, 0], &[1, 0, 0, 0], &new, &[1, 0], later].concat())

@@ -172,7 +172,7 @@ impl Roster {
                 });
                 let addresses = addresses(&state, next, is_parting, &configured)?;
                 // A chain that has never changed needs no file.
-                if state.system().v2.roster_change.is_some() {
+                if state.system().roster_change.is_some() {
                     storage.home.replace(FILE, &encode(&addresses))?;
                 }
                 Result::Ok((addresses, committee.transpose()))

@@ -65,7 +65,7 @@ fn a_validator_that_failed_long_before_a_change_of_roster_does_not_count_as_read
             cluster.crash(3).await;
             cluster.reach(height, &[0]).await;
             let system = cluster.node(0).serving().unwrap().system().clone();
-            let reports = system.v2.roster_change.unwrap().reports;
+            let reports = system.roster_change.unwrap().reports;
             assert_eq!(keys().map(|it| reports.is_ready(&it.identity.public())), [true, true, true, false]);
             assert_eq!(system.epoch.number, 1);
         });
@@ -168,7 +168,7 @@ fn a_newcomer_that_has_no_room_for_a_pending_upgrade_is_not_ready() {
         cluster.decide(Action::Upgrade(Upgrade { ceiling, ..Upgrade::new(code_hash, 50, 2) })).await;
         let last = cluster.schedule(0, &new, &[]).await;
         assert_eq!(outcome(cluster, last + 2).await.0, 0);
-        let change = cluster.node(0).serving().unwrap().system().v2.roster_change.clone().unwrap();
+        let change = cluster.node(0).serving().unwrap().system().roster_change.clone().unwrap();
         assert_eq!(change.reports.values().flatten().filter(|it| it.contains("its disk")).count(), 1);
     });
 }

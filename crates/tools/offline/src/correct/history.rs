@@ -119,7 +119,7 @@ impl History {
         block: &Block,
         after: &Applied,
     ) -> Result<(), Error> {
-        let latest = after.state.system().v2.correction.as_ref();
+        let latest = after.state.system().correction.as_ref();
         if let Some(latest) = latest.filter(|it| it.terms.enactment_height == enactment) {
             match self.corrections.last_mut().filter(|last| last.progress.terms == latest.terms) {
                 Some(last) => last.progress = latest.clone(),

@@ -34,7 +34,7 @@ impl Uncorrected {
     /// Refuses a state whose correction could still finish, unless told to skip that. It names on stderr any
     /// correction that it passes over.
     pub fn check(self, state: &State) -> Result<(), Error> {
-        let Some(latest) = state.system().v2.correction.as_ref().filter(|it| !it.is_finished()) else {
+        let Some(latest) = state.system().correction.as_ref().filter(|it| !it.is_finished()) else {
             return Ok(());
         };
         let found = format!(

@@ -2,7 +2,7 @@
 
 use crate::Error;
 use clap::ValueEnum;
-use stepwise_engine::{Ballots, Holds, Pause, Protocols, SinceV2, SinceV4, State, System};
+use stepwise_engine::{Ballots, Holds, Pause, Protocols, State, System};
 use stepwise_types::Hash;
 
 /// A kind of thing that a successor chain starts without.
@@ -52,10 +52,15 @@ fn found_in(state: &State, enacted: Option<Hash>) -> Vec<(Dropped, String)> {
         protocols: protocols @ Protocols { current: _, earlier: _, change: _ },
         timing,
         capacity,
+        holds,
         // `Uncorrected` refuses an open correction, in an export too. A change of roster is refused below.
-        v2: SinceV2 { holds, correction: _, epoch: _, roster_change: _ },
+        correction: _,
+        roster_change: _,
         // So is a way back. The code defines the registers, and a schedule's cursor may start anywhere.
-        v4: SinceV4 { way_back: _, pending_reverts: _, catalog: _, due: _ },
+        way_back: _,
+        pending_reverts: _,
+        catalog: _,
+        due: _,
     } = state.system();
     let (Holds { all, kinds, since: _ }, mut found) = (holds, Vec::new());
     if *all {

@@ -162,8 +162,8 @@ impl<'r, 's, 'a> Auditor<'r, 's, 'a> {
 
     /// Notes a correction that `next` starts, or how far the latest has come.
     fn follow_correction(&mut self, next: &State) {
-        let earlier = self.state.system().v2.correction.as_ref();
-        let Some(latest) = next.system().v2.correction.as_ref().filter(|it| Some(*it) != earlier) else {
+        let earlier = self.state.system().correction.as_ref();
+        let Some(latest) = next.system().correction.as_ref().filter(|it| Some(*it) != earlier) else {
             return;
         };
         match self.report.corrections.last_mut().filter(|last| last.progress.terms == latest.terms) {

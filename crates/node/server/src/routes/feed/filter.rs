@@ -164,7 +164,7 @@ impl<'a> Filter<'a> {
 
     /// No correction will stop a reader that is warned, so it must not read by owners that an unfinished one may change.
     fn await_correction(&self, height: Height) -> Result<(), Problem> {
-        match &self.state.system().v2.correction {
+        match &self.state.system().correction {
             Some(correction) if !correction.is_settled() && correction.terms.enactment_height <= height => {
                 Err(Problem::new(
                     Cause::Parked,

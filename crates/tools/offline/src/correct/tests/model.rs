@@ -92,7 +92,7 @@ impl Operators {
         }
         let (system, action) = (chain.state.system(), Action::Correct(file.terms));
         if system.rules().guards_corrections
-            || file.check_fit(system.v2.correction.as_ref(), system.code_hash).is_ok()
+            || file.check_fit(system.correction.as_ref(), system.code_hash).is_ok()
                 && chain.state.harm_to_correction(&chain.approvals(action.clone())[0]).unwrap().is_none()
         {
             chain.refusal_of(action);
