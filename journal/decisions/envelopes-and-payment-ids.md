@@ -106,6 +106,17 @@ The lag did not grow. The runs were too short to show the index's later merges.
 The history keeps **64 bytes for a call** of standard traffic, where a single transfer took 133. That traffic's envelopes had only five calls each, so about 20 of those bytes are signatures, nonces and ids.
 A salary run of 50,000 rows took 18 bytes a payment. The last 116 blocks also keep plain receipts, at 62 to 67 bytes a call.
 
+## An envelope that outweighs its block
+
+The first call of an envelope in each block pays for the envelope and for its payment id's record. The largest envelope weighs 37 standard transfers, and the smallest block holds 20. So such a call got a 202 and could never run.
+The record was worse: with a thousand failures it weighs over 150 transfers, and it grows after the 202.
+
+| Option | Verdict |
+|---|---|
+| Refuse such an envelope at the door | It cannot know the record's later size. Clients must always cut a file alike, so they could not pay it at all |
+| Raise the smallest block to some 400 transfers | It takes the small capacities away, and a raised chain may have one |
+| **An envelope with its record weighs a quarter of the block at most** | Chosen. A lying leader can then bring four for less than their price, which by the price table is at most 1,300 transfers' work. Blocks of over that size never meet the cap |
+
 ## What went wrong
 
 - The bound on a block's receipts followed from the least size of a transaction. A block of very many failing calls in envelopes could have been final, and then unreadable from the history. A block now holds 2^20 calls at most.

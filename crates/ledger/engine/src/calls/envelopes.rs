@@ -25,6 +25,17 @@ pub(crate) struct Enclosed {
     record_bytes: u32,
 }
 
+impl Enclosed {
+    /// Takes from a call's usage what its envelope has paid for, and adds its outcome's share of a record.
+    #[inline]
+    pub fn charge(&self, outcome: &Outcome, usage: &mut Usage) {
+        (usage.call_bytes, usage.signatures) = (0, 0);
+        if let (Outcome::Failed(error), 1..) = (outcome, self.record_bytes) {
+            usage.written_bytes += error.len() as u64;
+        }
+    }
+}
+
 /// The envelopes that were offered to one block.
 #[derive(Default)]
 pub(crate) struct Envelopes {
@@ -139,21 +150,18 @@ impl Opened {
         if self.listings.get(call.listing as usize) == Some(&true) { 0 } else { call.bytes as usize }
     }
 
-    /// Counts for a call what it brings into the block: its envelope, and its share of a record.
+    /// What a call brings into the block, if anything: its envelope, and its payment id's record.
     #[inline]
-    pub fn charge(&self, call: &Enclosed, outcome: &Outcome, usage: &mut Usage) {
-        usage.call_bytes = self.unlisted_bytes(call) as u64;
-        usage.signatures = (usage.call_bytes > 0).into();
-        if call.record_bytes == 0 {
-            return;
-        }
-        if self.latest(call).is_none() {
-            usage.payment_ids = 1;
-            usage.written_bytes += u64::from(call.record_bytes);
-        }
-        if let Outcome::Failed(error) = outcome {
-            usage.written_bytes += error.len() as u64;
-        }
+    pub fn brought(&self, call: &Enclosed) -> Option<Usage> {
+        let call_bytes = self.unlisted_bytes(call) as u64;
+        let written_bytes = if self.latest(call).is_none() { call.record_bytes.into() } else { 0 };
+        (call_bytes + written_bytes > 0).then(|| Usage {
+            call_bytes,
+            signatures: (call_bytes > 0).into(),
+            written_bytes,
+            payment_ids: (written_bytes > 0).into(),
+            ..Usage::NONE
+        })
     }
 
     #[inline]

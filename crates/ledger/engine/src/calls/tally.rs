@@ -20,6 +20,9 @@ use stepwise_state::Tree;
 use stepwise_types::{Outcome, Rules};
 use stepwise_vm::Signer;
 
+/// An envelope with its record weighs one part in so many of the room at most, so that the smallest block can take its calls.
+const ENVELOPE_PARTS: u64 = 4;
+
 /// The block's calls so far.
 pub(crate) struct Tally {
     pub rules: &'static Rules,
@@ -117,8 +120,13 @@ impl Tally {
             registers: trail.usage.registers + judged,
             ..trail.usage
         };
-        call.enclosed.inspect(|enclosed| self.opened.charge(enclosed, outcome, &mut usage));
-        let (weight, honest_weight) = self.table.weigh(&usage);
+        call.enclosed.inspect(|enclosed| enclosed.charge(outcome, &mut usage));
+        let (mut weight, mut honest_weight) = self.table.weigh(&usage);
+        if let Some(brought) = call.enclosed.and_then(|enclosed| self.opened.brought(&enclosed)) {
+            let added = self.table.weigh(&brought).1.min(self.room / ENVELOPE_PARTS);
+            (weight, honest_weight) = (weight + added, honest_weight + added);
+            usage += brought;
+        }
         if honest_weight > self.honest_room - self.honest_weight {
             return Ok(Err(Objection::TooHeavy(honest_weight)));
         }

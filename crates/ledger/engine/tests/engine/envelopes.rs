@@ -5,11 +5,12 @@ use serde_json::Value;
 use stepwise_engine::{PAYMENT_ID_REUSED, Rejection, State};
 use stepwise_fixtures::ledger::*;
 use stepwise_types::{
-    Block, Envelope, Genesis, Height, Outcome, Phase, Transaction,
+    Block, Envelope, Genesis, Height, Outcome, Params, Phase, Transaction,
     api::Fate,
+    capacity::STANDARD_TRANSFER,
     encode,
     governance::{Action, Mode},
-    limits::MAX_PAYMENT_LIFE_BLOCKS,
+    limits::{MAX_ENVELOPE_CALLS, MAX_PAYMENT_LIFE_BLOCKS},
 };
 
 /// Transfers from "a0" to "a1".
@@ -59,7 +60,7 @@ fn each_call_has_the_outcome_and_the_postings_that_it_would_have_alone() {
     let calls =
         Vec::from_iter((0..600u64).map(|n| transfer(&format!("a{}", n % 7), &format!("a{}", n % 11), n * 3)));
     let [mut alone, mut enclosed] = [(); 2].map(|()| {
-        let params = stepwise_types::Params { block_weight: 1 << 30, ..*Chain::new(&[]).state.params() };
+        let params = Params { block_weight: 1 << 30, ..*Chain::new(&[]).state.params() };
         Chain::with_params(&accounts(11, 0), params)
     });
     let expected = alone.block(0, &calls);
@@ -171,6 +172,26 @@ fn the_first_call_in_each_block_weighs_the_envelope_and_the_record() {
         assert!(weights[0] > 2 * weights[1] && encode(&proposal.block.body).len() < 4000);
         chain.finalize(proposal.block);
     }
+}
+
+/// The envelope outweighs the block, and so does its record once enough failures are listed.
+#[test]
+fn the_largest_envelope_runs_whole_in_the_smallest_blocks() {
+    let params = Params { block_weight: 20 * STANDARD_TRANSFER, ..*Chain::new(&[]).state.params() };
+    let mut chain = Chain::with_params(&accounts(2, 0), params);
+    let mut file = vec![transfer("a0", &"x".repeat(60), 1); MAX_ENVELOPE_CALLS];
+    file.iter_mut().for_each(|call| call["transfer"]["memo"] = "m".repeat(130).into());
+    let calls = chain.enclose(Some("x"), &file);
+    let calls = living(&chain, &calls, Some(1), 5000);
+    assert!(calls[0].envelope().unwrap().encoded_size() > 240 << 10);
+    let mut ran = 0;
+    while ran < calls.len() {
+        let taken = offer(&mut chain, calls[ran..].iter().take(40)).len();
+        assert!(taken >= 5.min(calls.len() - ran), "a block took {taken} calls after {ran}");
+        ran += taken;
+    }
+    let others = Vec::from_iter((0..5).map(|_| chain.enclose(None, &file).swap_remove(0)));
+    assert_eq!(offer(&mut chain, &others).len(), 3, "each takes a quarter of the block");
 }
 
 /// Offers an envelope whose middle call must wait until `release` has happened.
