@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 
 import pytest
 from harness import attempt, stepwise
@@ -35,6 +36,17 @@ def test_the_guide_works_as_written(folder):
     report = json.loads((folder / "upgrade-2/report.json").read_text())
     assert report["passed"] and report["audit"]["offline_root_matches"] and report["audit"]["finish_height"]
     assert report["rehearsal"]["writes"]["final"] > 0 == report["rehearsal"]["writes"]["failed"]
+
+
+def test_the_upgrade_after_the_guides_has_a_way_back(folder, tmp_path, env):  # noqa: F811
+    project = shutil.copytree(folder / "clearing", tmp_path / "clearing")
+    own = env | {"CARGO_TARGET_DIR": env["CARGO_TARGET_DIR"] + "-own-ledger"}
+    stepwise("runtime", "next", "--name=clearing-3", cwd=project, env=own)
+    stepwise("runtime", "build", cwd=project, env=own)
+    checked = attempt(
+        "runtime", "check", "dist/clearing-3.wasm", "--against=dist/clearing-2.wasm", cwd=project
+    )
+    assert checked.returncode == 0 and "with a way back" in checked.stdout, checked.stdout + checked.stderr
 
 
 def test_the_project_has_nothing_of_marrow(folder):

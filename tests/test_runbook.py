@@ -142,6 +142,9 @@ def test_operators_get_all_the_time_to_sign_that_they_were_given(network):
     kill_at(network, line(network, "marrow-v2", "--sign-within=2days"), "0 of 3 approvals")
     expires = json.loads((network.folder / "up/proposal.json").read_text())["expires"]
     assert expires >= 2 * 2 * 24 * 3600
+    proposal = json.loads((network.folder / "up/proposal.json").read_text())
+    last = proposal["action"]["upgrade"]["height"] - network.run("upgrade", "status")["notice_blocks"]
+    assert last < expires and f"decide by    height {last}\n" in approve(network, 0, "marrow-v2").stderr
 
 
 def test_a_run_does_not_ignore_another_height(network):

@@ -58,11 +58,11 @@ The founding cannot reach half by this route, since each operator needs a card, 
 |---|---|
 | 1 | A draft of an upgrade gets the same warning as a call that would have no effect. It is not refused, since the pending one may end before the signatures are in |
 | 2 | The signer's check skipped the comparison of exported fields unless the motion was provisional. That is now part of the one review that every command runs, so a final upgrade to a module with an inverse compiles both modules once more |
-| 4 | A stop in step 7 says when the upgrade starts or lapses, and names `upgrade cancel`. The objection is still cut |
+| 3 | The guide exports the field, and its test makes a provisional upgrade possible after it |
+| 4 | A stop in step 7 says when the upgrade starts or lapses, and names `upgrade cancel`. A long objection now ends after a whole word, with `…`. The chain takes only 200 bytes of it |
+| 6 | The drafter writes its deadline into the proposal as `decide_by`, which no approval covers. An earlier expiry would have needed no new field, but a repair or a new block time can shorten the notice after the draft |
 | 5 | The verdict cannot tell a repair from another upgrade, so repairs moved from its facts to its advice, which step 7 does not print |
 | 7 | Each stop records its module. Those of earlier modules come first, by time, under their own hashes |
-
-Bugs 3 and 6 and the cut objection are known issues.
 
 ## Not tried
 

@@ -409,9 +409,7 @@ impl Readiness {
     /// The obstacle of a validator whose trial has found something. From protocol 4 on it is final, so a replayed
     /// report undoes nothing.
     pub fn objection(finding: impl std::fmt::Display) -> String {
-        let mut text = format!("{OBJECTION}{finding}");
-        text.truncate(text.floor_char_boundary(crate::limits::MAX_ERROR_BYTES));
-        text
+        crate::reason::shortened(&format!("{OBJECTION}{finding}"), crate::limits::MAX_ERROR_BYTES)
     }
 
     /// Whether an obstacle is an objection.

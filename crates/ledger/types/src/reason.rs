@@ -151,9 +151,32 @@ pub(crate) fn in_first_words(reason: String) -> String {
     text
 }
 
+/// A text for people in `most` bytes. A longer one ends in `…`, after a whole word unless that would lose half of it.
+pub fn shortened(text: &str, most: usize) -> String {
+    if text.len() <= most {
+        return text.to_owned();
+    }
+    let end = text.floor_char_boundary(most.saturating_sub(" …".len()));
+    let space = text[..text.ceil_char_boundary(end + 1)].rfind(' ').filter(|space| *space >= end / 2);
+    format!("{} …", &text[..space.unwrap_or(end)])
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_long_objection_ends_after_a_whole_word() {
+        for word in ["a", "größer", "balance"] {
+            for shift in 0..9 {
+                let finding = "x".repeat(shift) + &format!(" {word}").repeat(200);
+                let text = crate::governance::Readiness::objection(finding);
+                assert!(text.len() <= MAX_ERROR_BYTES && text.ends_with(&format!(" {word} …")), "{text}");
+            }
+        }
+        assert_eq!(shortened("a äääääääää", 13), "a äää …");
+        assert_eq!(shortened("it fits", 7), "it fits");
+    }
 
     #[test]
     fn a_code_holds_no_words_and_reads_as_them() {

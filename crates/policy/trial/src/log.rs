@@ -74,7 +74,7 @@ impl Log {
     pub(crate) fn add(&mut self, mut finding: TrialFinding) {
         self.coverage.findings += 1;
         for text in [&mut finding.kind, &mut finding.reason] {
-            *text = text[..text.floor_char_boundary(MAX_TEXT_BYTES)].replace(char::is_control, " ");
+            *text = stepwise_types::reason::shortened(text, MAX_TEXT_BYTES).replace(char::is_control, " ");
         }
         if self.findings.iter().all(|earlier| earlier.kind != finding.kind) {
             self.findings.push(finding);

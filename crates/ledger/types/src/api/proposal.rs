@@ -23,13 +23,17 @@ pub struct Proposal {
     /// The module that an upgrade replaces, under a protocol whose motions cannot name that. No approval covers it either.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaces: Option<Hash>,
+    /// The last height that leaves the notice period, if that is before the motion expires. No approval covers it either.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub decide_by: Option<Height>,
 }
 
 impl Proposal {
     /// The proposal of a motion on this chain.
     pub fn new(chain: &Governance, motion: Motion) -> Self {
         let closes_way_back_from = chain.way_back_closed_by(&motion.action, false);
-        Self { motion, branch: chain.branch, closes_way_back_from, replaces: None }
+        let decide_by = Some(chain.last_height_for(&motion)).filter(|last| *last < motion.expires);
+        Self { motion, branch: chain.branch, closes_way_back_from, replaces: None, decide_by }
     }
 
     /// The module that it replaces, if it says so.

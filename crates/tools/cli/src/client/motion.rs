@@ -36,12 +36,13 @@ pub fn read_proposal(path: &Path) -> anyhow::Result<Proposal> {
     read_json(path, "a proposal")
 }
 
-/// Everything that an approval signs, and what the drafter warns of. Only the `chain` knows the notice period.
+/// Everything that an approval signs, and what the drafter warns of. The `chain` has the last word on the deadline.
 pub fn proposal_text(proposal: &Proposal, chain: Option<&Governance>) -> String {
     let branch = proposal.branch.map(|branch| format!("\n{}", text::row("after loss", branch)));
     let warning = proposal.closes_way_back_from.map(|height| format!("\n{}", text::closes_way_back(height)));
     let replaced = proposal.replaces.map(|code| format!("\n{}", text::row("replaces", code)));
-    text::motion(&proposal.motion, chain)
+    let decide_by = chain.map(|chain| chain.last_height_for(&proposal.motion)).or(proposal.decide_by);
+    text::motion(&proposal.motion, decide_by)
         + &[replaced, branch, warning].into_iter().flatten().collect::<String>()
 }
 

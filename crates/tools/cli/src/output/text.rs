@@ -64,9 +64,9 @@ pub fn migration(migration: &Migration) -> Vec<String> {
 }
 
 /// Everything that an approval signs.
-pub fn motion(motion: &Motion, chain: Option<&api::Governance>) -> String {
-    let deadline = match (chain, motion.action.height()) {
-        (Some(chain), _) => chain.last_height_for(motion).to_string(),
+pub fn motion(motion: &Motion, decide_by: Option<Height>) -> String {
+    let deadline = match (decide_by, motion.action.height()) {
+        (Some(last), _) => last.min(motion.expires).to_string(),
         (None, None) => motion.expires.to_string(),
         (None, Some(height)) => format!("{}, and at least the notice period before {height}", motion.expires),
     };
