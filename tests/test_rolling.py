@@ -30,6 +30,10 @@ from harness import (
 )
 
 
+def store_format(home: Path) -> int:
+    return (home / "state/manifest").read_bytes()[len("stepwise-state")]
+
+
 def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
     program, first = released(), 5
 
@@ -121,6 +125,14 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
         decision = stepwise("upgrade", "status", **options)["decisions"][0]
         assert (decision["approvals"], decision["height"] + 5) == ([], height)
         await_payments(height)
+
+        # A store gets tiles only at a restart under the new protocol.
+        home = tmp_path / nodes[3]["home"]
+        assert store_format(home) == 3
+        stop(home)
+        stack.enter_context(running([PROGRAM, "node", "--home", home], tmp_path / "new4.log"))
+        await_payments(status_when("its status", bool, 3)["height"] + 1, 3)
+        assert store_format(home) == 5
         stepwise("upgrade", "pace", "--unlimited", "--key=operators", **options)
         end = status_when("the finish", lambda status: status["migration"]["phase"] == "finished")
 
@@ -131,7 +143,7 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
         assert [it for it in report["problems"] if it["check"] in ("enactment", "answers", "migration")] == []
         audit = stepwise("verify", "--snapshot=genesis", f"--chain-id={end['chain_id']}", **options)
         assert audit["offline_root_matches"]
-    for index in range(4):
+    for index in range(5):
         assert "halted" not in (tmp_path / f"new{index}.log").read_text()
 
 
