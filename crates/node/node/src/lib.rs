@@ -58,7 +58,7 @@ pub use blocks::{SlowDisk, Staging};
 pub use env::MIN_FREE_BYTES;
 pub use health::{Failure, Health, PeerHealth, Refused, TransactionStatus, Unanswered, Unavailable};
 pub use links::{Reply, Upstream};
-pub use membership::{Staying, trial_notice_blocks};
+pub use membership::{Staying, staging_notice_blocks, trial_notice_blocks, upgrade_kind};
 pub use memory::{available_memory_bytes, kernel_figure, memory_room_bytes, return_freed_memory_by};
 pub use node::Node;
 pub use priority::{TRIAL_THREAD, give_way_to_blocks};

@@ -103,6 +103,8 @@ pub fn governance(app: &App, state: &State) -> api::Governance {
         block_time_ms: state.last_params().block_time_ms,
         block_times: system.timing.enacted.clone(),
         trial_notice_blocks: stepwise_node::trial_notice_blocks(state),
+        fold_notice_blocks: stepwise_node::staging_notice_blocks(state, api::UpgradeKind::Fold),
+        register_notice_blocks: stepwise_node::staging_notice_blocks(state, api::UpgradeKind::Registers),
         sequence: system.ballots.sequence,
         branch: app.node.present_branch(),
         correction: correction(state),

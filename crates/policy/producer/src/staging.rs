@@ -22,6 +22,8 @@ pub struct Staging {
     failed_at: Option<Duration>,
     /// Whether its last piece failed.
     has_just_failed: bool,
+    /// Whether it was still working at the last commit.
+    pub had_work_left: bool,
     pub rate: Rate,
     /// Where its saved work ended after the last piece, once one has run in a migration.
     pub saved: Option<Position>,
@@ -78,6 +80,7 @@ impl Staging {
             is_preparing,
             failed_at: None,
             has_just_failed: false,
+            had_work_left: false,
             rate: rate.unwrap_or_default(),
             saved: None,
             spent: Duration::ZERO,
@@ -148,6 +151,7 @@ impl Staging {
     /// Notes a commit, and gives the processor time that staging took in its slot.
     pub fn committed(&mut self, state: &State) -> Duration {
         self.stager.note_commit(state);
+        self.had_work_left = self.activity == Activity::Working;
         // After the last block of a migration, the stager has its files to free.
         let was_migrating = mem::replace(&mut self.was_migrating, is_migrating(state));
         let was_preparing =

@@ -1,9 +1,15 @@
-//! How a trial fits into an upgrade's notice.
+//! How a trial, and the staging that follows it, fit into an upgrade's notice.
 
 use std::time::Duration;
 use stepwise_engine::{Pending, State};
 use stepwise_state::{Range, Totals, Tree};
-use stepwise_types::{Params, api::TrialCoverage, governance::Mode};
+use stepwise_types::{
+    Params,
+    api::{TrialCoverage, UpgradeKind},
+    governance::Mode,
+    quorum,
+};
+use stepwise_vm::{Manifest, abi::Register};
 
 /// Where a report cannot be withdrawn, it also waits for this many shadowed blocks, while as many are left.
 const SHADOWED_BLOCKS: u64 = 20;
@@ -16,6 +22,12 @@ pub(crate) const ITEM_WEIGHT: u64 = 500;
 
 /// What an item's conversion weighs where the module is unknown. It is that of Marrow's fold.
 const USUAL_CONVERSION: u64 = 1_100;
+
+/// What an item adds to its trial's weight until it is staged, with levelling: where records are converted one by one, in a fold,
+/// and where a register is counted too. Those are Marrow's three upgrades. `journal/decisions/notice.md` has their times.
+const STAGING_RECORDS: u64 = 400;
+const STAGING_FOLD: u64 = 1_600;
+const STAGING_REGISTERS: u64 = 2_400;
 
 /// A unit of a trial's weight takes as long as this many of a call's.
 const CALL_UNITS: u128 = 4;
@@ -57,12 +69,48 @@ fn awaits_shadow(state: &State, covered: TrialCoverage) -> bool {
         && system.pending.iter().all(has_time)
 }
 
-/// About how many blocks of notice a usual module needs, so that the result of the minimum machine's trial still counts.
-pub fn blocks_for_trial(state: &State) -> u64 {
-    blocks_for(time_for_trial(state, size(state.tree()).items * USUAL_CONVERSION), state.params())
+/// About how many blocks of notice the minimum machine needs to try a usual module, and then to stage its conversion.
+pub fn blocks_for_usual(state: &State, kind: UpgradeKind) -> u64 {
+    let conversions = size(state.tree()).items * USUAL_CONVERSION;
+    blocks_for(time_until_staged(state, conversions, kind), state.params())
 }
 
-/// The same for a trial that takes this `time`.
+/// The same for the least kind. That also lets the trial of any other count.
+pub fn blocks_for_trial(state: &State) -> u64 {
+    blocks_for_usual(state, UpgradeKind::Records)
+}
+
+/// The kind of the upgrade from the module `old` to `new`.
+pub fn kind_of(old: &Manifest, new: &Manifest) -> UpgradeKind {
+    let is_new =
+        |it: &Register| !it.is_empty_at_first() && !old.registers.iter().any(|kept| it.continues(kept));
+    match old.layout != new.layout {
+        true if new.folds => UpgradeKind::Fold,
+        true if new.registers.iter().any(is_new) => UpgradeKind::Registers,
+        _ => UpgradeKind::Records,
+    }
+}
+
+/// [`time_for_trial`], and the staging that follows it.
+pub fn time_until_staged(state: &State, conversions: u64, kind: UpgradeKind) -> Duration {
+    let staging = match kind {
+        // Older protocols stage from H on.
+        _ if !state.rules().ends_chunks_at_keys => 0,
+        UpgradeKind::Records => STAGING_RECORDS,
+        UpgradeKind::Fold => STAGING_FOLD,
+        UpgradeKind::Registers => STAGING_REGISTERS,
+    };
+    time_for_trial(state, conversions.saturating_add(size(state.tree()).items * staging))
+}
+
+/// Whether this node may leave the shadow run to the `others`, given the calls that they and it have compared.
+///
+/// A quorum must be ahead of it. So whatever liars say, enough honest validators to stop the upgrade never do that.
+pub fn may_leave_shadow(own: u64, others: impl Iterator<Item = u64>, validators: usize) -> bool {
+    others.filter(|calls| *calls > own).count() >= quorum(validators)
+}
+
+/// The same for work that takes this `time`.
 pub fn blocks_for(time: Duration, params: &Params) -> u64 {
     time.as_millis() as u64 / params.block_time_ms.max(1) + SPARE_BLOCKS + params.lead_blocks
 }

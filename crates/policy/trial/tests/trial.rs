@@ -6,7 +6,7 @@ use stepwise_fixtures::ledger::{Account, Chain, accounts, code, place_hold, rele
 use stepwise_fixtures::tally::{self, BY_OWNER, POSITION, Tally};
 use stepwise_trial::{Log, Trial, notice};
 use stepwise_types::{
-    api::TrialCoverage,
+    api::{TrialCoverage, UpgradeKind},
     governance::{Action, Message, Mode, ProtocolChange, Upgrade},
 };
 
@@ -584,4 +584,35 @@ fn a_heavier_module_and_a_larger_ledger_need_a_longer_notice() {
     let params = large.params();
     assert!(notice::blocks_for(time(&large, 1 << 40), params) > notice::blocks_for_trial(&large));
     assert!(notice::blocks_for_trial(&small) > params.lead_blocks);
+}
+
+#[test]
+fn a_fold_and_a_new_register_need_a_longer_notice() {
+    let manifest = |name: String| stepwise_vm::check(&code(&name)).unwrap();
+    let pairs = [("v1", "v2"), ("v2", "v3"), ("v3", "v4"), ("v4", "v4")];
+    let kinds = pairs.map(|(old, new)| {
+        notice::kind_of(&manifest(format!("marrow-{old}")), &manifest(format!("marrow-{new}")))
+    });
+    assert_eq!(
+        kinds,
+        [UpgradeKind::Records, UpgradeKind::Fold, UpgradeKind::Registers, UpgradeKind::Records]
+    );
+
+    let state = Chain::new(&accounts(20_000, 0)).state;
+    let [records, fold, registers, _] = kinds.map(|kind| notice::time_until_staged(&state, 0, kind));
+    assert!(notice::time_for_trial(&state, 0) < records && records < fold && fold < registers);
+}
+
+#[test]
+fn whatever_liars_say_enough_validators_to_stop_an_upgrade_keep_their_shadow_run() {
+    for validators in [1, 4, 5, 7, 60] {
+        let (liars, quorum) = (stepwise_types::faults(validators), stepwise_types::quorum(validators));
+        let honest = 0..(validators - liars) as u64;
+        let leaving = |said: u64| {
+            let all = || honest.clone().chain(std::iter::repeat_n(said, liars));
+            honest.clone().filter(|own| notice::may_leave_shadow(*own, all(), validators)).count()
+        };
+        assert!(validators - liars - leaving(u64::MAX) > liars, "{validators}");
+        assert_eq!(leaving(u64::MAX), validators - quorum, "the slowest may");
+    }
 }

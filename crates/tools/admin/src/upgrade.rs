@@ -11,7 +11,7 @@ use stepwise_client::{
 use stepwise_engine::registers::misfit;
 use stepwise_types::{
     BlockTimeChange, Hash, Height, Protocol,
-    api::{Governance, Proposal, Provisional, Stage, Status},
+    api::{Governance, Proposal, Provisional, Stage, Status, UpgradeKind},
     capacity::{self, CapacityChange},
     governance::{Action, Ceiling, Mode, Motion, ProtocolChange, Upgrade},
     limits::BLOCK_TIMES_MS,
@@ -38,6 +38,21 @@ pub fn check_follows(chain: &Governance, running: &[u8], manifest: &Manifest, mo
     running
         .and_then(|old| misfit((old.layout, &old.registers), manifest, mode))
         .map_or(Ok(()), |why| bail!(why))
+}
+
+/// Advises a longer notice, if this one is enough for the trial of a module, but not to convert the ledger ahead.
+pub fn longer_notice(chain: &Governance, old: &[u8], new: &Manifest, height: Target) -> Option<String> {
+    let left = match height {
+        Target::At(height) => height.saturating_sub(chain.height),
+        Target::Ahead(blocks) => blocks,
+    };
+    let advised = chain.notice_to_stage(stepwise_node::upgrade_kind(&stepwise_vm::check(old).ok()?, new));
+    (chain.notice_to_stage(UpgradeKind::Records)..advised).contains(&left).then(|| {
+        format!(
+            "a slow validator needs about {advised} blocks from the upload to convert the ledger ahead. With {left}, the \
+             migration may take longer"
+        )
+    })
 }
 
 /// The ceiling to propose with a module. In a migration the one in force stays, unless another is `asked` for.

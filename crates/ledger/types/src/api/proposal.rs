@@ -1,6 +1,6 @@
 //! A motion before it is signed, and what its signers are warned of.
 
-use super::Governance;
+use super::{Governance, UpgradeKind};
 use crate::{
     Hash, Height, Signing,
     governance::{Action, Approval, Mode, Motion},
@@ -90,6 +90,15 @@ impl Governance {
         action
             .height()
             .map_or(*expires, |height| height.saturating_sub(self.notice_for(action)).min(*expires))
+    }
+
+    /// The notice in which the minimum machine tries an upgrade of this kind, and converts the ledger ahead.
+    pub fn notice_to_stage(&self, kind: UpgradeKind) -> u64 {
+        self.notice_blocks.max(self.trial_notice_blocks).max(match kind {
+            UpgradeKind::Records => 0,
+            UpgradeKind::Fold => self.fold_notice_blocks,
+            UpgradeKind::Registers => self.register_notice_blocks,
+        })
     }
 
     /// Says so if an upgrade's height leaves the validators too little time to try it on every item.

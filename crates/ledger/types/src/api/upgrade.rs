@@ -10,6 +10,17 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 use utoipa::ToSchema;
 
+/// What an upgrade does to the ledger, as far as that sets its notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UpgradeKind {
+    /// It converts records one by one, or none.
+    Records,
+    /// It converts whole accounts.
+    Fold,
+    /// It converts records, and builds an index or a sum.
+    Registers,
+}
+
 /// The answer of `GET /v1/upgrade`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Governance {
@@ -28,9 +39,15 @@ pub struct Governance {
     /// The same for a change of protocol or roster, which is never shorter.
     #[serde(default)]
     pub change_notice_blocks: u64,
-    /// About how many blocks of notice this node needs to try an upgrade on every item.
+    /// About how many blocks of notice the minimum machine needs to try an upgrade on every item, and to convert them ahead.
     #[serde(default)]
     pub trial_notice_blocks: u64,
+    /// The same for a fold. With less, down to `trial_notice_blocks`, the migration only takes longer.
+    #[serde(default)]
+    pub fold_notice_blocks: u64,
+    /// The same for an upgrade that builds an index or a sum.
+    #[serde(default)]
+    pub register_notice_blocks: u64,
     /// The sequence number that the next motion must carry.
     pub sequence: u64,
     /// After an accepted loss, the hash of its recovery. An approval must sign that too.

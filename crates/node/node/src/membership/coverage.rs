@@ -1,9 +1,11 @@
-//! How much each validator's trial has covered, by its own word. It is only shown, and decides nothing.
+//! How much each validator's trial has covered, by its own word. It is shown, and decides only who may skip blocks of the shadow run.
 
 use crate::{env::Env, life::Life};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 use stepwise_consensus::Link;
+use stepwise_engine::State;
+use stepwise_trial::notice;
 use stepwise_types::{PublicKey, api::TrialCoverage, encode};
 
 /// These messages share the governance link. As the length of a batch this is too large, so 0.6.0 drops them.
@@ -33,6 +35,14 @@ impl Coverages {
         let said =
             if node == self.env.identity { *self.own.lock() } else { self.heard.lock().get(&node?).copied() };
         said.filter(|said| said.0 == sequence).map(|said| said.1)
+    }
+
+    /// Whether enough validators have compared more calls for this node to [leave that to them](notice::may_leave_shadow).
+    pub fn is_outdone(&self, state: &State, sequence: u64) -> bool {
+        let calls = |node| self.of(node, sequence).map_or(0, |it| it.calls);
+        let validators = &state.epoch().validators;
+        let others = validators.iter().map(|it| calls(Some(it.identity)));
+        notice::may_leave_shadow(calls(self.env.identity), others, validators.len())
     }
 
     /// Takes a message from the governance link if it is of this kind.

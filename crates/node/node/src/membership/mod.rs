@@ -17,5 +17,8 @@ pub use leave::{Leave, Staying};
 pub use readiness::Preparation;
 pub use roster::{Contacts, Roster};
 pub use seat::Seating;
-pub use stepwise_trial::notice::blocks_for_trial as trial_notice_blocks;
+pub use stepwise_trial::notice::{
+    blocks_for_trial as trial_notice_blocks, blocks_for_usual as staging_notice_blocks,
+    kind_of as upgrade_kind,
+};
 pub use trials::Trials;

@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 use stepwise_engine::{Fault, Pending, State};
+use stepwise_producer::Producer;
 use stepwise_trial::{Log, Trial, notice, objection_to_repair};
 use stepwise_types::{Block, Height, api, postings::Postings};
 use tokio::sync::Notify;
@@ -126,7 +127,11 @@ impl Trials {
         let log = self.log(&pending).unwrap_or_else(|| Log::new(&pending));
         trial.take_if(|trial| !trial.log().is_of(&pending));
         let is_shadowing = trial.as_ref().is_some_and(Trial::is_shadowing);
-        let block = if is_shadowing { None } else { self.next_block().await };
+        // The sweep will wait for the slowest validator, and the upgrade needs no shadow run from that one.
+        let is_late = !log.coverage.complete || self.jobs.producer(Producer::is_staging_without_rest);
+        let gives_way =
+            is_late && latest.has_early_staging() && self.coverages.is_outdone(&latest, pending.sequence);
+        let block = if is_shadowing || gives_way { None } else { self.next_block().await };
         if log.has_broken_down() || log.coverage.complete && !is_shadowing && block.is_none() {
             return None;
         }

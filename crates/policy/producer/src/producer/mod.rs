@@ -189,6 +189,11 @@ impl Producer {
         self.running.is_some()
     }
 
+    /// Whether the stager still had work when the last block was committed.
+    pub fn is_staging_without_rest(&self) -> bool {
+        self.staging.as_ref().is_some_and(|it| it.had_work_left)
+    }
+
     /// Whether a block is too large for this node until it has warmed its caches.
     pub fn needs_warmth(&self, calls: usize) -> bool {
         self.is_cold && self.committed().is_some_and(|it| calls as u64 > it.limits().transfers() / COLD_PARTS)

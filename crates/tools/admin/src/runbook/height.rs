@@ -5,7 +5,10 @@ use std::{
     str::FromStr,
     time::{Duration, SystemTime},
 };
-use stepwise_types::{Height, api::Governance};
+use stepwise_types::{
+    Height,
+    api::{Governance, UpgradeKind},
+};
 
 const DAY_SECONDS: u64 = 24 * 60 * 60;
 
@@ -70,10 +73,9 @@ pub fn blocks_until(time: Duration, chain: &Governance) -> u64 {
     u64::try_from(time.as_millis().div_ceil(chain.block_time_ms.max(1).into())).unwrap_or(u64::MAX)
 }
 
-/// The nearest height that leaves `signing` blocks for the signatures, and then the notice and a complete trial.
-pub fn first_height(chain: &Governance, signing: u64) -> Height {
-    let notice = chain.notice_blocks.max(chain.trial_notice_blocks);
-    [signing, notice, BUSY_BLOCKS, blocks_until(COMPILING, chain)]
+/// The nearest height that leaves `signing` blocks for the signatures, and then the notice, a complete trial and the staging.
+pub fn first_height(chain: &Governance, signing: u64, kind: UpgradeKind) -> Height {
+    [signing, chain.notice_to_stage(kind), BUSY_BLOCKS, blocks_until(COMPILING, chain)]
         .into_iter()
         .fold(chain.height, u64::saturating_add)
 }

@@ -9,13 +9,13 @@ use super::{
 use crate::{
     arguments::{CeilingOptions, Connection, duration},
     files::{read_code, read_json},
-    output::{Output, text},
+    output::{Output, note, text},
 };
 use anyhow::Context;
 use std::{path::PathBuf, time::Duration};
 use stepwise_admin::upgrade::{
     change_block_time, change_capacity, change_protocol, check_follows, check_is_replaceable, confirmation,
-    known_protocol, return_terms,
+    known_protocol, longer_notice, return_terms,
 };
 use stepwise_client::governance::{self, Target, Wish};
 use stepwise_types::{
@@ -291,6 +291,9 @@ impl Propose {
         let checked = self.check.run(&mut module, Some(old), &terms, Some(&chain));
         let (code_hash, manifest) = (module.code_hash, module.manifest);
         (self.draft.module, self.draft.replaced) = (Some(manifest.clone()), Some(replaced));
+        if let Some(advice) = longer_notice(&chain, old, &manifest, self.height) {
+            note(advice);
+        }
         let choose = |chain: &Governance| {
             stepwise_client::governance::check_safe_protocol(chain)?;
             check_follows(chain, &running, &manifest, mode)?;

@@ -81,6 +81,7 @@ fn shared(view: &Governance) -> Governance {
     }
     let mut view = view.clone();
     (view.height, view.names, view.trial_notice_blocks) = Default::default();
+    (view.fold_notice_blocks, view.register_notice_blocks) = Default::default();
     (view.rules.newest_protocol, view.rules.lacking_newest_protocol, view.rules.keeping_protocol) =
         Default::default();
     if view.rules.block_time_change.as_ref().is_some_and(|change| change.ending.is_none()) {
@@ -109,10 +110,12 @@ fn merged(mut group: Vec<Governance>, witnesses: usize) -> Governance {
     let least = |notice: fn(&Governance) -> u64| group.iter().map(notice).min().unwrap_or_default();
     let notices = (least(|it| it.notice_blocks), least(|it| it.change_notice_blocks));
     let trial_notice_blocks = least(|it| it.trial_notice_blocks);
+    let longer = (least(|it| it.fold_notice_blocks), least(|it| it.register_notice_blocks));
     let return_notice = least(|it| it.provisional.map_or(0, |it| it.notice_blocks));
     group.sort_by_key(|view| std::cmp::Reverse(view.height));
     let mut view = Governance { pending, trial_notice_blocks, ..group.swap_remove(witnesses - 1) };
     (view.notice_blocks, view.change_notice_blocks) = notices;
+    (view.fold_notice_blocks, view.register_notice_blocks) = longer;
     view.provisional.iter_mut().for_each(|it| it.notice_blocks = return_notice);
     // A node refuses a motion for a protocol that it lacks.
     view.rules.newest_protocol = newest_protocol;

@@ -12,7 +12,7 @@ use stepwise_types::{Block, Body, Header, Transaction};
 pub struct TrialOutlook {
     /// A projection of its length on the chain's minimum machine.
     pub seconds: f64,
-    /// The blocks to leave for it between the upload and H.
+    /// The blocks to leave for it and for the staging, between the upload and H.
     pub notice_blocks: u64,
     /// What a validator reports after its full trial and the rehearsal's first calls. It knows of no `--accept`.
     pub objection: Option<String>,
@@ -53,10 +53,13 @@ impl TrialOutlook {
             trial.shadow_some()?;
         }
         let time = notice::time_for_trial(pending, weight);
-        let least = notice::blocks_for_trial(pending).max(pending.notice_blocks(false));
+        let [old, new] = [pending.runtime()?, pending.as_if_enacted().runtime()?];
+        let kind = notice::kind_of(old.manifest(), new.manifest());
+        let least = notice::blocks_for_usual(pending, kind).max(pending.notice_blocks(false));
+        let staged = notice::time_until_staged(pending, weight, kind);
         Ok(Some(Self {
             seconds: time.as_secs_f64(),
-            notice_blocks: notice::blocks_for(time, pending.params()).max(least),
+            notice_blocks: notice::blocks_for(staged, pending.params()).max(least),
             objection: trial.log().objection(),
         }))
     }

@@ -93,7 +93,9 @@ impl Run {
             None if options.key.is_some() || options.height.is_some() || options.at.is_some() => 0,
             None => SIGNING_BLOCKS,
         };
-        let first = first_height(&chain, signing);
+        let [old, new] = [RUNNING_CODE, NEW_CODE].map(|it| read_module(&self.folder.path(it)));
+        let first =
+            first_height(&chain, signing, stepwise_node::upgrade_kind(&old?.manifest, &new?.manifest));
         let height = match (options.height, options.at) {
             (Some(Target::At(height)), _) => height,
             (Some(Target::Ahead(blocks)), _) => chain.height.saturating_add(blocks),
