@@ -223,7 +223,7 @@ impl Reports {
         let standing = self.standing();
         let rate = self.common_rate(&standing);
         let schedule = match self.next.is_awaited {
-            true => rate / SCHEDULE_PARTS,
+            true => self.part_of(rate),
             false => (self.owed + self.scheduled(rate)).clamp(0, u32::MAX.into()) as u32,
         };
         let Some(own) = &self.own.reach else {
@@ -346,7 +346,13 @@ impl Reports {
     /// What the schedule adds with the next block.
     fn scheduled(&self, rate: u32) -> i64 {
         let has_begun = self.next.enacted_at.is_some_and(|at| self.next.height >= at + STANDING_BLOCKS);
-        if has_begun { (rate / SCHEDULE_PARTS).into() } else { 0 }
+        if has_begun { self.part_of(rate).into() } else { 0 }
+    }
+
+    /// The schedule's part of a rate in the next block. If that is less than a step, some blocks have one.
+    fn part_of(&self, rate: u32) -> u32 {
+        let has_step = self.next.height % u64::from(SCHEDULE_PARTS) < rate.into();
+        (rate / SCHEDULE_PARTS).max(has_step.into())
     }
 
     fn quorum(&self) -> usize {

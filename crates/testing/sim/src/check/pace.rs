@@ -3,6 +3,7 @@
 use crate::{Final, Record, scenario::Character};
 use anyhow::{Result, ensure};
 use std::time::Duration;
+use stepwise_producer::pace::STANDING_BLOCKS;
 use stepwise_types::{Header, governance::Ceiling};
 
 /// A block's steps take the slowest machine at least this part of a slot to stage.
@@ -13,6 +14,9 @@ const SLOWING: u32 = 6;
 
 /// They divide what a ceiling allows too, which may be little. An eightieth of the budget must be left.
 const SLOWING_UNDER_CEILING: u32 = 60;
+
+/// A step is dear if it takes the slowest machine over this part of a slot, which is half the budget.
+const DEAR_STEP_PARTS: u32 = 6;
 
 /// The blocks that are judged together. One may be short: its leader may lie or have just started.
 const WINDOW_BLOCKS: usize = 8;
@@ -47,6 +51,20 @@ fn work_left(record: &Record, from: &Header) -> Option<Duration> {
     let end = later.iter().position(|it| !it.block.header.migration.phase.is_open())?;
     let steps = later[..=end].iter().map(|it| it.block.header.sweep_steps).sum();
     Some(record.scenario.costs.longest_sweep(steps, u64::from(steps) * record.scenario.params.step_weight))
+}
+
+/// Whether a block may hold the cursor for a validator that lies or catches up. It may if even one step is too dear to take
+/// unstaged, and the migration has had the least pace since its first blocks.
+fn may_hold(record: &Record, header: &Header) -> bool {
+    let (scenario, entry) = (&record.scenario, &record.chain[header.height as usize - 1]);
+    let Some(migration) = entry.state.system().open_migration() else { return false };
+    let since = &record.chain[migration.enacted_at as usize - 1..header.height as usize];
+    let time = |steps: u32| scenario.costs.longest_sweep(steps, u64::from(steps) * scenario.params.step_weight);
+    let slot = entry.state.last_params().block_time();
+    let least = slot * (since.len() as u32).saturating_sub(STANDING_BLOCKS as u32) / (SLOT_PARTS * SLOWING);
+    (scenario.cast.contains(&Character::Liar) || entry.is_disturbed)
+        && time(1) > slot / DEAR_STEP_PARTS
+        && time(since.iter().map(|it| it.block.header.sweep_steps).sum()) >= least
 }
 
 fn pace(span: Span, slowing_under_ceiling: u32, record: &Record) -> Result<()> {
@@ -97,7 +115,8 @@ fn pace(span: Span, slowing_under_ceiling: u32, record: &Record) -> Result<()> {
         for blocks in run.windows(WINDOW_BLOCKS) {
             let idle = blocks
                 .iter()
-                .filter(|it| it.0.sweep_steps == 0 && it.1.is_some_and(|(.., failed)| failed == 0));
+                .filter(|it| it.0.sweep_steps == 0 && it.1.is_some_and(|(.., failed)| failed == 0))
+                .filter(|it| !may_hold(record, it.0));
             let first = blocks[0].0.height;
             ensure!(
                 2 * idle.count() <= WINDOW_BLOCKS,
