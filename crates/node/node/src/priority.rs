@@ -68,32 +68,39 @@ pub(crate) fn on_staging_threads(work: impl FnOnce() + Send) -> Duration {
         work();
         return Duration::ZERO;
     }
-    let spent = || {
-        let own = |_: BroadcastContext<'_>| {
-            Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
-        };
-        POOL.broadcast(own).into_iter().sum::<Duration>()
+    // The work has noted that it did not end.
+    timed_on(&POOL, || drop(panics::contain(work))).1
+}
+
+/// Runs `work` on a pool, and also gives the processor time that its threads took meanwhile.
+fn timed_on<T: Send>(pool: &ThreadPool, work: impl FnOnce() -> T + Send) -> (T, Duration) {
+    let own = |_: BroadcastContext<'_>| {
+        Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
     };
-    POOL.install(|| {
+    let spent = || pool.broadcast(own).into_iter().sum::<Duration>();
+    pool.install(|| {
         let before = spent();
-        // The work has noted that it did not end.
-        let _ = panics::contain(work);
-        spent() - before
+        (work(), spent() - before)
     })
 }
 
 /// The name of the threads that try a pending upgrade. A panic on one of them ends only that trial.
 pub const TRIAL_THREAD: &str = "trial";
 
-/// Runs a piece of a trial on every core, on threads that give way to blocks.
-pub(crate) fn on_trial_threads<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+/// Runs a piece of a trial on every core, on threads that give way to blocks. Outside a simulation it also gives the
+/// processor time that this took of each core.
+pub(crate) fn on_trial_threads<T: Send>(work: impl FnOnce() -> T + Send) -> (T, Option<Duration>) {
     static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
         let builder = ThreadPoolBuilder::new()
             .num_threads(rayon::current_num_threads())
             .thread_name(|_| TRIAL_THREAD.to_owned());
         builder.start_handler(|_| give_way_to_blocks()).build().expect("threads can be started")
     });
-    if is_simulating() { work() } else { POOL.install(work) }
+    if is_simulating() {
+        return (work(), None);
+    }
+    let (result, spent) = timed_on(&POOL, work);
+    (result, Some(spent / POOL.current_num_threads() as u32))
 }
 
 /// Runs parallel work on a second set of threads, which give way to blocks. On the first it would queue behind a

@@ -33,9 +33,9 @@ const STAGING_REGISTERS: u64 = 2_400;
 const CALL_UNITS: u128 = 4;
 
 /// The weight of calls that the minimum machine is taken to run in a second, whatever the capacity: at least half a core's,
-/// and at most that of the eight cores which a trial is sure to use.
+/// and at most three cores'. The blocks of a larger chain take so much of a slow machine that no more is sure to be left.
 const SLOWEST: u128 = 1_000_000_000;
-const FASTEST: u128 = 16_000_000_000;
+const FASTEST: u128 = 6_000_000_000;
 
 /// What its disk reads in a second.
 const DISK_BYTES: u64 = 125 << 20;

@@ -25,12 +25,15 @@ const STORING_BLOCKS: Height = 10;
 /// The shadow run skips blocks once it is further behind than this.
 const WAITING_BLOCKS: usize = 3;
 
+/// With its waits for cores and for the disk, a piece may last so many times as long as it should compute.
+const WAITING_FACTOR: u32 = 8;
+
 /// Lets other tasks in between two pieces of work, also where work takes no time.
 const PAUSE: Duration = Duration::from_millis(1);
 
 /// This validator's objection to a pending repair. A panic is one, as in any trial.
 pub fn try_repair(state: &State) -> Result<Option<String>, Fault> {
-    let tried = catch_unwind(AssertUnwindSafe(|| on_trial_threads(|| objection_to_repair(state))));
+    let tried = catch_unwind(AssertUnwindSafe(|| on_trial_threads(|| objection_to_repair(state)).0));
     tried.unwrap_or_else(|_| Ok(Some("the trial itself failed; see the node's log".to_owned())))
 }
 
@@ -139,11 +142,15 @@ impl Trials {
         let piece = move || on_trial_threads(|| piece(begun, earlier, &latest, block));
         let start = self.env.host.elapsed();
         let done = self.env.host.blocking(|| catch_unwind(AssertUnwindSafe(piece))).await;
-        match done.map(|done| done.map_err(|fault| self.life.refuse(fault))) {
-            Ok(Ok(done)) => trial.insert(done).took(self.env.host.elapsed() - start),
-            Ok(Err(crate::Unavailable::Halted(_))) => return None,
+        let wall = self.env.host.elapsed() - start;
+        match done.map(|(done, spent)| (done.map_err(|fault| self.life.refuse(fault)), spent)) {
+            // Each piece waits for its last core. If that counted, a busy host would get ever smaller pieces, and only wait.
+            Ok((Ok(done), spent)) => {
+                trial.insert(done).took(spent.unwrap_or(wall).max(wall / WAITING_FACTOR))
+            }
+            Ok((Err(crate::Unavailable::Halted(_)), _)) => return None,
             // Every validator would meet the same bug, and no block depends on the trial.
-            Ok(Err(_)) | Err(_) => self.publish(log.broken_down(height), true).await,
+            Ok((Err(_), _)) | Err(_) => self.publish(log.broken_down(height), true).await,
         }
         Some(height)
     }

@@ -7,7 +7,7 @@ use crate::{
     Answer, Disagreement, Event, Machine, Output, Request, Ticket,
     ahead::Ahead,
     forks::Forks,
-    pace::{Limiter, Reports, Staged, Standing, Update, fuse},
+    pace::{Limiter, Reports, STANDING_BLOCKS, Staged, Standing, Update, fuse},
     staging::Staging,
     waits::Waits,
 };
@@ -245,8 +245,10 @@ impl Producer {
             self.standing.fell_behind(!self.is_cold && self.reports.is_slow(self.rate()));
             self.outputs.push(Output::FellBehind);
         }
+        // One that has yet to reach H, and is far behind, counts as away. Otherwise the sweep would wait for its whole replay.
+        let is_near = tip <= state.height() + STANDING_BLOCKS;
         let may_sweep = system.open_migration().is_some()
-            || system.pending.as_ref().is_some_and(|it| it.upgrade.height <= tip);
+            || is_near && system.pending.as_ref().is_some_and(|it| it.upgrade.height <= tip);
         if may_sweep && self.standing.says_behind(state.height(), tip, self.now, &self.params) {
             let saved = self.staging.as_ref().and_then(|it| it.saved.clone());
             let words = [saved.map(|it| Update::Reach(it, u32::MAX)), Some(Update::Staged(Staged::BEHIND))];

@@ -59,7 +59,8 @@ fn may_hold(record: &Record, header: &Header) -> bool {
     let (scenario, entry) = (&record.scenario, &record.chain[header.height as usize - 1]);
     let Some(migration) = entry.state.system().open_migration() else { return false };
     let since = &record.chain[migration.enacted_at as usize - 1..header.height as usize];
-    let time = |steps: u32| scenario.costs.longest_sweep(steps, u64::from(steps) * scenario.params.step_weight);
+    let time =
+        |steps: u32| scenario.costs.longest_sweep(steps, u64::from(steps) * scenario.params.step_weight);
     let slot = entry.state.last_params().block_time();
     let least = slot * (since.len() as u32).saturating_sub(STANDING_BLOCKS as u32) / (SLOT_PARTS * SLOWING);
     (scenario.cast.contains(&Character::Liar) || entry.is_disturbed)

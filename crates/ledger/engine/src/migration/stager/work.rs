@@ -508,9 +508,10 @@ impl Piece<'_> {
         (self.units.give_way)();
         let staged = StagedRetry::take(self.units, &self.base, range, &key)?;
         self.flush_last_piece()?;
-        self.weight += self.units.retry_weight(staged.weight);
+        let weight = self.units.retry_weight(staged.weight);
+        self.weight += weight;
         self.work.table.retries.insert(key, Arc::new(staged));
-        self.work.note_change(0);
+        self.work.note_change(weight);
         Ok(())
     }
 
