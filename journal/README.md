@@ -123,6 +123,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [honest-weight.md](decisions/honest-weight.md) | One honest weight, and a capacity that operators choose |
 | [reservations.md](decisions/reservations.md) | Make a 202 a reservation in a block of known weight |
 | [convert-once.md](decisions/convert-once.md) | End a chunk at a key, adopt it in one splice, and build registers whole |
+| [notice.md](decisions/notice.md) | Size the notice for the slowest validator, and spare that one the shadow run |
 | [saved-staging.md](decisions/saved-staging.md) | Convert from the upload on, keep that work level, and save it |
 | [reading-ahead-in-a-fold.md](decisions/reading-ahead-in-a-fold.md) | Keep a fold's payments off the disk inside their block |
 | [cheap-trial.md](decisions/cheap-trial.md) | Convert in runs in the trial, and check the stored bytes |
