@@ -38,6 +38,8 @@ pub(crate) enum Task {
         ahead: Ahead,
         block: Arc<Block>,
         is_final: bool,
+        /// Whether the node is catching up, so that no slot lies between its blocks.
+        is_replay: bool,
         unstaged: Unstaged,
     },
     Commit(Storing),
@@ -94,7 +96,12 @@ impl Job {
             Task::Prepare(ahead, unstaged) => ahead.prepare(unstaged, machine),
             Task::Build(ahead, offer, plan) => ahead.build(offer, &plan, machine),
             Task::Screen(ahead, screening, unstaged) => ahead.screen(screening, unstaged, machine),
-            Task::Run { ahead, block, is_final, unstaged } => ahead.run(&block, is_final, unstaged, machine),
+            Task::Run { ahead, is_replay: true, unstaged: Unstaged::Waits, .. } if ahead.owes_levelling() => {
+                Ok(Outcome::Waits(ahead))
+            }
+            Task::Run { ahead, block, is_final, unstaged, .. } => {
+                ahead.run(&block, is_final, unstaged, machine)
+            }
             Task::Commit(storing) => Ok(storing.commit(machine)),
             Task::Free(forks) => {
                 drop(forks);
@@ -181,8 +188,7 @@ impl Ahead {
         machine: &dyn Machine,
     ) -> Result<Outcome, Fault> {
         // If the draft ran them itself, their time would count as that of the calls.
-        let owes_levelling = is_final && unstaged == Unstaged::Waits && self.owes_levelling();
-        if owes_levelling || !self.follow(block, unstaged, machine)? {
+        if !self.follow(block, unstaged, machine)? {
             return Ok(Outcome::Waits(self));
         }
         let result = match self.execute(block, machine) {

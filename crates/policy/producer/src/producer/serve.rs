@@ -128,10 +128,12 @@ impl Producer {
 
     fn execute(&mut self, ticket: Ticket, block: Arc<Block>, request: Request) {
         let (header, is_final) = (block.header.clone(), matches!(request, Request::Commit { .. }));
+        let is_replay = matches!(request, Request::Commit { catching_up: true, .. });
         self.work_on(ticket, &header, request, |ahead, unstaged| Task::Run {
             ahead,
             block,
             is_final,
+            is_replay,
             unstaged,
         });
     }

@@ -1,7 +1,8 @@
 //! Validators that convert from the upload on, and save that work.
 
 use super::{ALL, STEP_WEIGHT, assert_within_budget, model};
-use stepwise_sim::cluster::{Cluster, genesis_of, simulate_from};
+use stepwise_producer::Effort;
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, Folders, genesis_of, simulate, simulate_from};
 use stepwise_state::{Disk, SAVED_NAME};
 use stepwise_types::{Height, Phase, Protocol, governance::Action};
 
@@ -92,5 +93,24 @@ fn a_cancellation_frees_the_work_also_of_a_validator_that_was_off() {
             assert!(!has_saved(cluster, index) && cluster.node(index).health().staging.is_none());
             assert_eq!(cluster.node(index).serving().unwrap().system().layout, 1);
         }
+    });
+}
+
+/// It gets each block only once that is final, as in a replay, but has had the slot before it.
+#[test]
+fn a_follower_at_the_tip_holds_up_no_block_before_h_for_its_stager() {
+    simulate(31, async |cluster| {
+        let follower = cluster.add(Folders::default());
+        cluster.start(follower).await;
+        cluster.reach(3, &[follower]).await;
+        cluster.node(follower).model_costs(|effort| match effort {
+            Effort::Staging { .. } => BLOCK_TIME * 3 / 2,
+            _ => BLOCK_TIME / 100,
+        });
+        let (from, enactment) = (cluster.held(follower) + 1, cluster.upgrade_at_full_pace().await);
+        cluster.traffic(enactment - 2 - cluster.held(0), ALL).await;
+        assert!(cluster.node(follower).health().staging.is_some_and(|it| it.items > 0));
+        cluster.reach(enactment, &[follower]).await;
+        assert_within_budget(cluster, follower, from..enactment);
     });
 }
