@@ -45,6 +45,10 @@ CRASH_SECONDS = 30
 PAYDAY_SECONDS = 120
 NOTICE_BLOCKS = 14
 
+# The fields of /v1/upgrade that advise a notice.
+NOTICE = "trial_notice_blocks"
+LONGER_NOTICES = {"marrow-v3": "fold_notice_blocks", "marrow-v4": "register_notice_blocks"}
+
 # The region goes this many blocks before the enactment.
 LEAD_BLOCKS = 3
 
@@ -221,17 +225,18 @@ class Day:
         line += " --envelopes --payment-ids" * self.options.envelopes
         return self.spawn(self.options.binary.resolve(), *line.split(), *more, stdout=subprocess.PIPE)
 
-    def move(self, motion: str, *more: object) -> None:
+    def move(self, motion: str, *more: object, notice: str = "") -> None:
         """Has the operators pass a motion for the earliest height that leaves them three blocks beside its trial."""
         founding_ms = wait(f"{self.urls[0]}/v1/genesis")["params"]["block_time_ms"]
         blocks = (NOTICE_BLOCKS + 3) * founding_ms // wait(f"{self.urls[0]}/v1/status")["block_time_ms"]
-        if motion == "propose":
-            blocks = max(blocks, wait(f"{self.urls[0]}/v1/upgrade").get("trial_notice_blocks", 0) + 3)
+        if notice:
+            upgrade = wait(f"{self.urls[0]}/v1/upgrade")
+            blocks = max(blocks, upgrade.get(notice, upgrade.get(NOTICE, 0)) + 3)
         self.call(f"upgrade {motion} --yes --key operators --height +{blocks} --node", self.urls[0], *more)
 
     def upgrade(self, code: Path, *more: object) -> None:
         """Returns when the migration has finished, or has had its time."""
-        self.move("propose", "--code", code, *more)
+        self.move("propose", "--code", code, *more, notice=LONGER_NOTICES.get(code.stem, NOTICE))
         uploaded = time.monotonic()
         self.call("upgrade upload --code", code, "--node", self.urls[0])
         self.follow()
