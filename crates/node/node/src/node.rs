@@ -91,11 +91,6 @@ impl Node {
         self.0.tips.ask_now(hops).boxed()
     }
 
-    /// Has a validator ask only what a quorum has applied. Peers of 0.7.0 can tell that too.
-    pub fn ask_applied_tip(&self) -> BoxFuture<'_, Option<Height>> {
-        self.0.tips.ask_applied().boxed()
-    }
-
     /// Keeps a validator below `height` from taking an operator's word, since a client has shown it a seal of that height
     /// which it cannot check. It blocks.
     pub fn note_claim(&self, height: Height) {

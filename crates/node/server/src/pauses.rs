@@ -5,7 +5,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use std::{io, sync::Arc, thread, time::Duration};
 use stepwise_types::{
-    api::{Cause, Problem},
+    api::{Cause, MAX_HOPS, Problem},
     lag::tip_lifetime,
 };
 
@@ -75,7 +75,7 @@ pub async fn catch_up(app: &App) -> Result<(), Problem> {
 }
 
 async fn reach_tip(app: &App) -> Result<(), Refusal> {
-    let tip = routes::best_tip(app).await?;
+    let tip = routes::confirmed_tip(app, MAX_HOPS).await?;
     app.await_height(tip, NEXT_BLOCK_WAIT.deadline()).await?;
     app.state_from(tip).map(drop)
 }

@@ -35,12 +35,6 @@ pub async fn ask(home: &Home, client: &Client, node: &NodeStatus, dry_run: bool)
     let Some(keys) = home.keys() else { return Ok(node.verdict()) };
     let block_time = crate::blocks::block_time(home, client).await;
     let patient = client.clone().with_timeout(3 * stale_after(block_time));
-    if node.leave.is_none() {
-        return Ok(Leave::no(format!(
-            "it runs {}. Update it to 0.7.0 first, by that release's manual",
-            node.version
-        )));
-    }
     let request = LeaveRequest::sign(&home.genesis().chain_id(), &keys.identity, dry_run);
     let mut leave = patient.ask_leave(&request).await?.verdict();
     if leave.may_stop && !dry_run {

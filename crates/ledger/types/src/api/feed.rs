@@ -129,7 +129,7 @@ pub struct FeedRequest {
     pub account: Option<String>,
     /// Only the calls that post to this member's accounts, or that it signed.
     pub owner: Option<PublicKey>,
-    /// The page's last block at the latest. Nodes of 0.7.0 refuse it.
+    /// The page's last block at the latest.
     pub until: Option<Height>,
     /// Whether to read on through a correction whose effects the feed does not show.
     #[serde(skip_serializing_if = "std::ops::Not::not")]

@@ -172,7 +172,7 @@ impl RanCall {
                 entry: posting.entry.map(const_hex::encode),
             }))
         });
-        // Clients compare the answers of several nodes, and those of 0.7.0 lack both before protocol 4.
+        // Clients compare the answers of several nodes, and those of 0.8.0 lack both before protocol 4.
         let (origin, references) =
             if postings.is_some() { (Some(origin), references(call)) } else { Default::default() };
         let (call, excerpt) = (call.clone(), false);

@@ -196,14 +196,14 @@ pub struct NodeStatus {
     pub abridged: bool,
     /// The program's version.
     pub version: String,
-    /// The block time that it goes by, whether or not it answers clients. A release before 0.7.0 leaves it out.
+    /// The block time that it goes by, whether or not it answers clients.
     #[serde(default)]
     pub block_time_ms: Option<u64>,
     /// Whether it answers clients.
     pub condition: Condition,
     /// Why it does not. If it does, why it cannot vote for want of its witness.
     pub reason: Option<String>,
-    /// If it has halted, whether that was over a second sealed history. Release 0.7.0 leaves it out.
+    /// If it has halted, whether that was over a second sealed history.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub has_met_fork: Option<bool>,
     /// What its operator should know, the gravest first.
@@ -306,10 +306,9 @@ impl NodeStatus {
         })
     }
 
-    /// Whether it has halted over a second sealed history. A node of 0.7.0 says so only in words.
+    /// Whether it may have halted over a second sealed history.
     pub fn has_met_fork(&self) -> bool {
-        let says_so = |reason: &String| reason.contains("the validators have sealed two histories");
-        self.has_met_fork.unwrap_or_else(|| self.reason.as_ref().is_some_and(says_so))
+        self.has_met_fork.unwrap_or(self.condition == Condition::Halted)
     }
 
     /// Whether the node may stop. The page, the commands and the metrics all show this.

@@ -77,7 +77,7 @@ pub struct Governance {
     /// The latest authorized change of validators or operators, pending or ended.
     #[serde(default)]
     pub roster_change: Option<Scheduled<RosterChange>>,
-    /// The block time in force. A release before 0.7.0 leaves it out.
+    /// The block time in force.
     #[serde(default)]
     pub block_time_ms: u64,
     /// The latest 64 changes of the block time that were enacted, oldest first.

@@ -122,21 +122,21 @@ pub enum Request {
     Proposal(ProposalPart, u32),
     /// Whether the peer votes, and has no leave to stop.
     Stays,
-    /// How the peer's history is related to this block. It stops serving if it lacks it. A peer of 0.6.0 refuses it.
+    /// How the peer's history is related to this block. It stops serving if it lacks it.
     Show(Box<Sealed>),
     /// The asker has just got leave to stop. It wants no answer, and every peer refuses it.
     Leaving,
     /// The same as [`Request::Stays`], with a short answer. This is the hash of the keys of the present and the pending
-    /// roster, as one sorted list. A peer that knows other rosters refuses it, and so does one of 0.6.0.
+    /// roster, as one sorted list. A peer that knows other rosters refuses it.
     StaysAmong(Hash),
     /// The same as [`Request::Show`], for a peer that lacks these recoveries, which lead to the seal's term.
     ShowAfter(Vec<Handover>, Box<Sealed>),
     /// The validators that stop with the peer, if it has leave and is their witness. The answer is [`Response::Stays`].
     LeavesWith,
-    /// The lowest height above this one at which the peer may hold a whole block. A peer of 0.7.0 refuses it.
+    /// The lowest height above this one at which the peer may hold a whole block.
     NextHeld(Height),
-    /// The height of the last block that the peer has run, final or not. A peer of 0.7.0 refuses it, and so does one
-    /// that may have run a later block before it restarted.
+    /// The height of the last block that the peer has run, final or not. A peer refuses it if it may have run a later
+    /// block before it restarted.
     Ran,
     /// The validator's own answer to a challenge. A peer of 0.8.0 refuses it.
     Attest(Challenge),

@@ -108,7 +108,7 @@ impl Peers {
         join_all(self.everyone().into_iter().map(ask)).await.into_iter().filter_map(named).min()
     }
 
-    /// One of `heights` at which a run of the peers' blocks begins. Peers of 0.7.0 cannot name one.
+    /// One of `heights` at which a run of the peers' blocks begins. An archive cannot name one.
     async fn bisect_held(&self, heights: Range<Height>) -> Option<Height> {
         let (mut lacked, mut held) = (heights.start, heights.last()?);
         if self.is_held(lacked).await {

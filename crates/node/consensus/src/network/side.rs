@@ -30,7 +30,7 @@ const CONNECTIONS: usize = 4;
 /// The first byte of a side connection. The library's own start with the length of a message that is never empty.
 const MARK: u8 = 0;
 
-/// How long a connection that has ended is not dialed again. A peer of 0.6.0 refuses each.
+/// How long a connection that has ended is not dialed again.
 const REST: Duration = Duration::from_secs(5);
 
 /// Takes the answer to a question. Dropping it ends the connection.

@@ -8,7 +8,7 @@ use stepwise_engine::State;
 use stepwise_trial::notice;
 use stepwise_types::{PublicKey, api::TrialCoverage, encode};
 
-/// These messages share the governance link. As the length of a batch this is too large, so 0.6.0 drops them.
+/// These messages share the governance link. As the length of a batch this is too large, so neither is taken for the other.
 const TAG: [u8; 4] = [0xfe, 0xff, 0xff, 0xff];
 
 /// The number of the decision that authorized an upgrade, and the coverage of its trial.

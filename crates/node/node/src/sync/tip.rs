@@ -79,13 +79,6 @@ impl Tips {
         answers.filter_map(ready).next().await
     }
 
-    /// The same for what those peers have applied, which may lack a block that is just being decided. A follower
-    /// gets none, since an upstream node that is cut off would answer too.
-    pub async fn ask_applied(self: &Arc<Self>) -> Option<Height> {
-        let peers = self.peers().filter(|_| self.env.identity.is_some())?;
-        self.ask(&peers).await.ok()
-    }
-
     /// Waits until this node has applied every block that it and a quorum have run. Any of those may be final
     /// elsewhere already. A peer that names too high a block is only not counted.
     async fn has_settled(&self, peers: &Peers) -> bool {

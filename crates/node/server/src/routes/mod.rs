@@ -16,7 +16,7 @@ mod tip;
 
 pub use feed::Cache as FeedCache;
 pub use recovery::LastTestimony;
-pub use tip::{LastRound, best_tip};
+pub use tip::{LastRound, confirmed_tip};
 
 use crate::{
     App,

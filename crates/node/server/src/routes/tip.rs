@@ -78,19 +78,8 @@ pub async fn tip(
     Ok(Json(ConfirmedTip { height: confirmed_tip(&app, hops.unwrap_or(MAX_HOPS).min(MAX_HOPS)).await? }))
 }
 
-/// A confirmed tip, or else what a quorum has applied. In a rolling update too few peers may confirm one.
-pub async fn best_tip(app: &App) -> Result<Height, Problem> {
-    let node = app.node.clone();
-    match confirmed_tip(app, MAX_HOPS).await {
-        Err(problem) => {
-            app.applied_tip.find(0, async move { node.ask_applied_tip().await }).await.ok_or(problem)
-        }
-        confirmed => confirmed,
-    }
-}
-
 /// The tip, from a round of questions that begins after this call.
-async fn confirmed_tip(app: &App, hops: u8) -> Result<Height, Problem> {
+pub async fn confirmed_tip(app: &App, hops: u8) -> Result<Height, Problem> {
     let node = app.node.clone();
     let height = app.tip.find(hops, async move { node.ask_tip(hops).await }).await;
     let unconfirmed =

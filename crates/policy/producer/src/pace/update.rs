@@ -48,7 +48,7 @@ impl Staged {
 pub struct Report {
     /// The block that it is for.
     pub height: Height,
-    /// The sender's clock. Only 0.6.0 reads it here.
+    /// Unused. It keeps the form that 0.8.0 sends.
     pub time_ms: u64,
     /// What the sender can take.
     pub capacity: Capacity,

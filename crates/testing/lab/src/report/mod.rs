@@ -136,8 +136,6 @@ impl Return {
 pub struct Excused {
     /// Blocks over the budget in which the node's process was paused: one for each pause at most.
     pub paused_blocks: u64,
-    /// Always zero, since a replayed block must keep the budget too. Readers of 0.6.0's reports expect the field.
-    pub replayed_blocks: u64,
     /// Blocks over the budget only by their wait for staging, before the node was back from a fault.
     pub restaged_blocks: u64,
     /// Blocks that a node did not show or time while a known fault had it away.
