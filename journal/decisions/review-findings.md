@@ -79,7 +79,7 @@ Test: `sim/tests/nodes/followers.rs`, `a_node_that_disagrees_records_only_the_ke
 Four stalled bodies filled the API's 32 MiB for governance. The oldest arriving body now gives way to a new one.
 [operating.md](operating.md) has the options.
 
-Test: `server/src/lanes.rs`, `a_stalled_sender_gives_way_to_an_upload`.
+Test: `server/src/limits/lane.rs`, `a_stalled_sender_gives_way_to_an_upload`.
 
 ### 8. One member's large transactions delayed others at the same node
 

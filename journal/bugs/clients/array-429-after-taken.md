@@ -6,4 +6,4 @@
 
 **Fix.** A 202 that has no room becomes 503 `answer-lost`. Reserving the room first was rejected: an answer's size is not known, and its bound of about 6 MB would let ten arrays fill the lane.
 
-**Test.** `what_was_taken_gets_no_4xx_when_its_answer_has_no_room` in `crates/node/server/src/lanes.rs`.
+**Test.** `what_was_taken_gets_no_4xx_when_its_answer_has_no_room` in `crates/node/server/src/limits/lane.rs`.

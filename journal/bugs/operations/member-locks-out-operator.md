@@ -6,6 +6,6 @@
 
 **Fix.** In each of these a member or stranger gets more only while it holds less than is free, and never the last eighth. Its share of the intake stays taken if it hangs up. K141 and K143 were not reproduced.
 
-**Tests.** `tests/test_floods.py` and the unit tests in `crates/node/server/src/shares`. The script and its control hold.
+**Tests.** `tests/test_floods.py` and the unit tests in `crates/node/server/src/limits`. The script and its control hold.
 
 **Cost.** One member can have about half as many requests open as before.

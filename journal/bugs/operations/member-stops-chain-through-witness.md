@@ -8,6 +8,6 @@
 
 **Not chosen.** A runtime for each listener would protect neither other members nor an operator with a certificate.
 
-**Tests.** `tests/test_floods.py` and the unit tests in `crates/node/server/src/shares`. The script and its control hold.
+**Tests.** `tests/test_floods.py` and the unit tests in `crates/node/server/src/limits`. The script and its control hold.
 
 **Cost.** A semaphore and a notification for each step of a connection, and two locks for each request.

@@ -1,6 +1,6 @@
 //! Answers a client only from a history that has the latest block that it has seen, and those that the node slept through.
 
-use crate::{App, extract, lanes::Lane, pauses, refusal::Refusal};
+use crate::{App, extract, limits::Lane, pauses, refusal::Refusal};
 use axum::{
     extract::Request,
     http::{Method, StatusCode},
@@ -36,7 +36,7 @@ const SHOWING_STATE: [&str; 10] = [
 
 /// Whether a request passes [`exchange`].
 pub fn apply_to(route: &str, lane: &Lane) -> bool {
-    !lane.limits.reserved || SHOWING_STATE.contains(&route)
+    !lane.bounds.reserved || SHOWING_STATE.contains(&route)
 }
 
 /// The route in whose lane a request runs. The check of a checkpoint may wait, and must not take monitors' places.
@@ -99,7 +99,12 @@ async fn check(app: &App, seen: &Checkpoint) -> Result<Standing, Refusal> {
     // Nodes apply a block at different moments, so the very next one is no news.
     if let Some(sealed) = seen.sealed.clone().filter(|_| differs || height > reached + 1) {
         let (epochs, shown) = (app.node.epochs()?, sealed.clone());
-        match app.proofs.read(&app.node, move || Ok::<_, Error>(judge(&epochs, &shown, differs))).await? {
+        match app
+            .limits
+            .proofs
+            .read(&app.node, move || Ok::<_, Error>(judge(&epochs, &shown, differs)))
+            .await?
+        {
             Verdict::Sound => _ = show(app, sealed).await?,
             Verdict::GivenUp => return Ok(Standing::Void),
             Verdict::Unknown => {}
@@ -117,10 +122,11 @@ async fn own_hash(
     height: Height,
 ) -> Result<Option<Hash>, Refusal> {
     let near = history.without_archive();
-    let (found, state) = app.queries.quick_read(move || (hash_at(&state, &near, height), state)).await?;
+    let (found, state) =
+        app.limits.queries.quick_read(move || (hash_at(&state, &near, height), state)).await?;
     match found.map_err(|fault| app.node.fault(fault))? {
         None if height < state.height() => {
-            app.archived.read(&app.node, move || hash_at(&state, &history, height)).await
+            app.limits.archived.read(&app.node, move || hash_at(&state, &history, height)).await
         }
         found => Ok(found),
     }
@@ -129,7 +135,7 @@ async fn own_hash(
 /// Shows the node a seal. If its history lacks that block, it stops serving.
 pub async fn show(app: &App, SealedHeader { header, seal }: SealedHeader) -> Result<Relation, Refusal> {
     let (node, request) = (app.node.clone(), chain::Request::Show(Sealed { header, seal }.into()));
-    match app.proofs.run(async move { node.answer(request).await }).await? {
+    match app.limits.proofs.run(async move { node.answer(request).await }).await? {
         chain::Response::Shown(relation) => Ok(relation),
         _ => Err(Problem::new(Cause::Syncing, "it has no history to compare the block with yet").into()),
     }
@@ -146,7 +152,7 @@ async fn show_later(app: &App, sealed: SealedHeader) -> Result<(), Refusal> {
             }
             Ok::<_, Error>(())
         };
-        app.proofs.read(&app.node, weigh).await?;
+        app.limits.proofs.read(&app.node, weigh).await?;
     }
     Ok(())
 }
@@ -193,7 +199,7 @@ async fn once_sealed<T, F: Future<Output = Option<T>>>(
 async fn latest(app: &App) -> Option<Option<Checkpoint>> {
     let (state, history) = (app.node.serving().ok()?, app.node.history().ok()?.without_archive());
     let height @ 1.. = state.height() else { return Some(None) };
-    let seal = app.queries.quick_read(move || history.seal(height)).await.ok()?;
+    let seal = app.limits.queries.quick_read(move || history.seal(height)).await.ok()?;
     Some(Checkpoint::sealed(state.header().clone(), seal.map_err(|fault| app.node.fault(fault)).ok()??))
 }
 

@@ -1,35 +1,30 @@
 //! The HTTP API of a node.
 //!
-//! A request passes four stages. `connections` bounds the sockets, `access` decides who may use which route,
-//! `lanes` bounds the requests and bytes of each kind of work, so that a flood of one kind leaves the others free, and a handler in
-//! `routes` asks the node, taking `turns` for whatever blocks. Ledger state is read only through `Node::serving`.
-//! At each stage, `shares` keeps one caller from taking all.
+//! A request comes in at a `listener`, and passes the `gate`, where `access` decides who may use which route. A handler in
+//! `routes` then asks the node. Ledger state is read only through `Node::serving`. At each stage, `limits` bounds what it takes.
 
 mod access;
 mod briefing;
 mod checkpoints;
-mod connections;
 mod earlier;
 mod extract;
 mod gate;
 mod hosts;
 mod indexing;
-mod lanes;
-mod limiter;
+mod limits;
+mod listener;
 mod metrics;
 mod notices;
 mod openapi;
 mod overview;
 mod owners;
+mod pace;
 mod pauses;
 mod payments;
-mod rate;
 mod recent;
 mod refusal;
 mod routes;
-mod shares;
 mod time_left;
-mod turns;
 mod unparsed;
 mod validators;
 mod views;
@@ -40,31 +35,21 @@ pub use access::{AccessLog, Tls};
 pub use witness::{Desk, serve_witness};
 
 use access::{Door, Sent, Token};
-use connections::Site;
 use hosts::Hosts;
+use limits::Limits;
+use listener::Site;
 use metrics::Metrics;
 use payments::Payments;
 use recent::Recent;
 use refusal::Refusal;
-use shares::Room;
 use std::{io, num::NonZeroU32, path::PathBuf, sync::Arc};
-use stepwise_chain::History;
 use stepwise_engine::State;
 use stepwise_node::Node;
-use stepwise_types::{Height, Names, SecretKey, api::MAX_BATCH};
+use stepwise_types::{Height, Names, SecretKey};
 use tokio::{
     net::TcpListener,
     time::{Instant, timeout_at},
 };
-use turns::Turns;
-
-/// The elements of all arrays being admitted. A tiny element can need a far larger answer, so bounding
-/// bytes is not enough.
-const ARRAY_ELEMENTS: usize = 10 * MAX_BATCH;
-
-/// The bytes of members' transactions that wait for the pool's verdict. It is less than the node lets wait in all, so
-/// one member cannot fill that.
-const INTAKE_BYTES: usize = 24 << 20;
 
 /// Where and to whom a node serves its API.
 pub struct Options {
@@ -110,9 +95,10 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
         owners,
         identity,
     } = options;
-    tls.iter().map(|(listener, _)| listener).chain([&listener]).try_for_each(connections::widen_backlog)?;
-    // Each listener has connections of its own, so no stranger at the public one keeps the operator out.
-    let limit = connections::limit() / if tls.is_some() { 2 } else { 1 };
+    tls.iter().map(|(listener, _)| listener).chain([&listener]).try_for_each(listener::widen_backlog)?;
+    let threads = tokio::runtime::Handle::current().metrics().num_workers();
+    let mut limits = Limits::new(1 + usize::from(tls.is_some()), threads, requests_per_second)?;
+    let (router, limit) = (routes::router(&mut limits), limits.connections);
     let app = Arc::new(App {
         owners: owners::EarlyUpgrades::new(owners),
         names,
@@ -129,38 +115,22 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
         pulse: pauses::Pulse::start()?,
         payments: Payments::default(),
         metrics: Metrics::new(),
-        // A query may wait for the disk, so more of them run than there are cores.
-        queries: Turns::new(2 * std::thread::available_parallelism()?.get()),
-        proofs: Turns::new(2),
-        blocks: Turns::new(2),
-        feed: Turns::new(2),
         feed_cache: Default::default(),
-        statements: Turns::new(4),
         indexing: indexing::Indexing::new(statements.is_some()),
-        copies: Turns::new(4),
-        messages: Turns::new(2),
-        key_changes: Turns::new(1),
-        system: Turns::new(2),
-        archived: Turns::new(4),
-        parsing: Turns::new(tokio::runtime::Handle::current().metrics().num_workers()),
-        intake: Room::new(INTAKE_BYTES),
-        array_elements: Room::new(ARRAY_ELEMENTS),
+        limits,
         node,
     });
     let hosts = Hosts::new(listener.local_addr()?.ip(), hosts);
-    let mut lanes = gate::Lanes::new(limit);
-    let router = routes::router(requests_per_second, &mut lanes);
-    let site =
-        |hosts| Site::new(gate::around(router.clone(), &app, &lanes, hosts), Some(app.node.chain_id()));
+    let site = |hosts| Site::new(gate::around(router.clone(), &app, hosts), Some(app.node.chain_id()));
     let certificates = app.certificates.follow(tls.as_ref().map(|(_, tls)| tls.clone()), client_certificates);
     let secure = async {
         let Some((listener, tls)) = tls else { return };
         // A client checks the name itself, by the node's certificate.
         let site = site(Hosts::Any);
-        connections::accept(listener, Door::Tls(tls), site, limit).await;
+        listener::accept(listener, Door::Tls(tls), site, limit).await;
     };
     let door = token.map_or(Door::Open, |secret| Door::Token(Token::new(&secret)));
-    let plain = connections::accept(listener, door, site(hosts), limit);
+    let plain = listener::accept(listener, door, site(hosts), limit);
     tokio::join!(
         access_log.follow(),
         earlier::follow(&app),
@@ -191,30 +161,13 @@ struct App {
     pulse: pauses::Pulse,
     payments: Payments,
     metrics: Metrics,
-    queries: Turns,
-    proofs: Turns,
-    blocks: Turns,
-    feed: Turns,
     feed_cache: routes::FeedCache,
-    statements: Turns,
     indexing: indexing::Indexing,
     owners: owners::EarlyUpgrades,
-    copies: Turns,
-    messages: Turns,
-    key_changes: Turns,
-    system: Turns,
-    archived: Turns,
-    parsing: Turns,
-    intake: Room,
-    array_elements: Room,
+    limits: Limits,
 }
 
 impl App {
-    /// The turns in which to read the block at `height`. A read that may wait for the archive takes none of the `usual`.
-    fn turns_for<'a>(&'a self, usual: &'a Turns, history: &History, height: Height) -> &'a Turns {
-        if history.first().is_some_and(|first| first <= height) { usual } else { &self.archived }
-    }
-
     /// The latest state, if the node serves and has reached `min_height`.
     fn state_from(&self, min_height: Height) -> Result<State, Refusal> {
         let state = self.node.serving()?;

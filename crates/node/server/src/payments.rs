@@ -153,7 +153,7 @@ fn settle(app: &App, waiting: &mut Waiting) -> Vec<Duration> {
 
 async fn read(app: &App, height: Height) -> Option<Tally> {
     let history = app.node.history().ok()?;
-    let receipts = app.system.read(&app.node, move || history.receipts(height)).await.ok()??;
+    let receipts = app.limits.system.read(&app.node, move || history.receipts(height)).await.ok()??;
     let failed = receipts.iter().filter(|receipt| receipt.outcome != Outcome::Succeeded).count();
     Some(Tally { height, calls: receipts.len(), failed, clients: None })
 }

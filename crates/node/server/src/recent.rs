@@ -25,12 +25,12 @@ pub async fn follow(app: &App) {
         let tip: Height = *heights.borrow_and_update();
         app.node.stored().await;
         if let Ok(state) = app.node.serving() {
-            let sample = app.system.read(&app.node, move || Sample::of(&state)).await;
+            let sample = app.limits.system.read(&app.node, move || Sample::of(&state)).await;
             app.recent.pace.note(sample.unwrap_or_default());
         }
         if let Ok(history) = app.node.history().map(|it| it.without_archive()) {
             let unseen = next.max(tip.saturating_sub(KEPT_BLOCKS))..=tip;
-            let headers = app.system.read(&app.node, move || {
+            let headers = app.limits.system.read(&app.node, move || {
                 unseen.map(|height| history.header(height)).collect::<Result<Vec<_>, _>>()
             });
             for header in headers.await.unwrap_or_default().into_iter().flatten() {

@@ -1,6 +1,6 @@
 //! A row for each validator, from what this node has heard anyway. It asks nobody.
 
-use crate::{App, limiter, views, voters::Absent};
+use crate::{App, pace, views, voters::Absent};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use stepwise_engine::{Reports, Scheduled, State};
@@ -75,7 +75,7 @@ pub fn table(app: &App) -> Validators {
     let (absent, system) = (Absent::of(app, &health), state.as_ref().map(State::system));
     let migration = system.and_then(|it| it.open_migration());
     let staged = BTreeMap::from_iter(migration.iter().flat_map(|_| app.node.staging().staged));
-    let limiter = migration.and_then(|it| limiter::of(app, it)?.validator);
+    let limiter = migration.and_then(|it| pace::of(app, it)?.validator);
     let changes = state.as_ref().map(pending_changes).unwrap_or_default();
     let capacity = state.as_ref().map_or(0, State::last_capacity);
     let row = |identity: PublicKey| {

@@ -40,7 +40,7 @@ pub fn migration(app: &App, state: &State) -> api::Migration {
         .and_then(|it| it.time_left)
         .filter(|_| !crate::voters::is_late(app, &app.node.health()));
     let mut staged = if migration.is_open() { app.node.staging().staged } else { Vec::new() };
-    let limit = crate::limiter::of(app, migration);
+    let limit = crate::pace::of(app, migration);
     let held_by = limit.as_ref().and_then(|it| it.validator);
     staged.sort_by_key(|&(identity, steps)| (steps, identity));
     let named =

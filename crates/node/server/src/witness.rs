@@ -3,8 +3,8 @@
 use crate::{
     App,
     access::Door,
-    connections::{self, Site},
-    lanes::{self, Lane, Limits},
+    limits::{self, Lane, bounds},
+    listener::{self, Site},
     refusal::Refusal,
 };
 use axum::{
@@ -18,10 +18,6 @@ use bytes::Bytes;
 use std::{io, num::NonZeroU32, sync::Arc};
 use stepwise_types::api::Problem;
 use tokio::net::TcpListener;
-
-/// A mark takes 100 bytes for each validator that has ever joined again.
-pub const LIMITS: Limits =
-    Limits { requests: 256, body_bytes: 256 << 10, memory_bytes: 16 << 20, reserved: true };
 
 /// Answers the body of a request, without waiting for the node.
 pub type Desk = Arc<dyn Fn(&[u8]) -> Result<Vec<u8>, Problem> + Send + Sync>;
@@ -43,7 +39,8 @@ pub async fn serve_witness(
     listener: TcpListener,
     requests_per_second: NonZeroU32,
 ) -> io::Result<()> {
-    let lane = middleware::from_fn_with_state(Lane::new(LIMITS, requests_per_second), lanes::admit);
+    let lane =
+        middleware::from_fn_with_state(Lane::new(bounds::WITNESSING, requests_per_second), limits::admit);
     let advice =
         "this witness has no validator: run `stepwise node witness --home DIR --validator IDENTITY`\n";
     let ready = async move || has_wards().then_some("ok\n").ok_or((StatusCode::SERVICE_UNAVAILABLE, advice));
@@ -51,6 +48,6 @@ pub async fn serve_witness(
         .route("/v1/witness", post(async move |body: Bytes| desk(&body).map_err(Refusal)).route_layer(lane))
         .route("/livez", get("ok\n"))
         .route("/readyz", get(ready));
-    connections::accept(listener, Door::Open, Site::new(router, None), connections::limit()).await;
+    listener::accept(listener, Door::Open, Site::new(router, None), bounds::connections()).await;
     Ok(())
 }

@@ -67,7 +67,8 @@ impl App {
             Some(height) => {
                 let history = self.node.history()?;
                 let own = self
-                    .turns_for(&self.blocks, &history, height)
+                    .limits
+                    .turns_for(&self.limits.blocks, &history, height)
                     .read(&self.node, move || Sent::receipts(&history, height, Some(member)));
                 own.await?.iter().flatten().any(|receipt| receipt.id == id)
             }

@@ -46,7 +46,7 @@ pub async fn block(
         app.node.stored().await;
     }
     let work = app.node.work(height).map(views::work);
-    let summary = app.turns_for(&app.blocks, &history, height).read(&app.node, move || {
+    let summary = app.limits.turns_for(&app.limits.blocks, &history, height).read(&app.node, move || {
         let (Some(header), Some(receipts)) = (history.header(height)?, history.receipts(height)?) else {
             return Ok(None);
         };
@@ -78,7 +78,7 @@ pub async fn results(
         let results = list.into_iter().map(|it| TransactionStatus::ran(it.id, height, it.outcome));
         Json(BlockResults { height, results: results.collect(), postings, stale, member }).into_response()
     };
-    let turns = app.turns_for(&app.blocks, &history, height);
+    let turns = app.limits.turns_for(&app.limits.blocks, &history, height);
     let read = move || Sent::receipts(&history, height, member).map(|receipts| receipts.map(answer));
     turns.read(&app.node, read).await?.ok_or_else(|| pruned(height))
 }
@@ -92,7 +92,7 @@ pub async fn sync(State(app): Shared, body: Bytes) -> Result<Vec<u8>, Refusal> {
     let request = Request::decode(&body).map_err(extract::malformed)?;
     let node = app.node.clone();
     node.stored().await;
-    app.copies.run(async move { encode(&node.answer(request).await) }).await
+    app.limits.copies.run(async move { encode(&node.answer(request).await) }).await
 }
 
 /// Show the node a sealed header, as a proof has it

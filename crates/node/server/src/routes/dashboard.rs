@@ -89,7 +89,7 @@ pub async fn briefing(State(app): Shared) -> Result<Json<Briefing>, Refusal> {
             schema,
         )))
     };
-    app.system.read(&app.node, brief).await
+    app.limits.system.read(&app.node, brief).await
 }
 
 /// Show this node the module of an open motion, to learn how it changes the schema
@@ -105,5 +105,5 @@ pub async fn compare_module(State(app): Shared, code: Bytes) -> Result<Json<Sche
             || extract::malformed(format!("no open motion is for this module, {}", Hash::of(&code)));
         Ok::<_, Fault>(shared.schemas.compare(&state, &code)?.ok_or_else(unknown))
     };
-    Ok(Json(app.system.read(&app.node, compare).await??))
+    Ok(Json(app.limits.system.read(&app.node, compare).await??))
 }

@@ -31,7 +31,7 @@ const LISTED_PARKED: usize = 2000;
     responses((status = 202, description = "Taken. /v1/upgrade shows when it is on chain", body = Accepted)))]
 pub async fn govern(State(app): Shared, body: Bytes) -> Result<(StatusCode, Json<Accepted>), Refusal> {
     let (node, message) = (app.node.clone(), extract::json::<Message>(&body)?);
-    let id = app.messages.run(async move { node.govern(message).await }).await??;
+    let id = app.limits.messages.run(async move { node.govern(message).await }).await??;
     Ok((StatusCode::ACCEPTED, Json(Accepted { id })))
 }
 
@@ -40,7 +40,7 @@ pub async fn govern(State(app): Shared, body: Bytes) -> Result<(StatusCode, Json
     responses((status = 200, description = "What would become of it", body = CallCheck)))]
 pub async fn check_call(State(app): Shared, body: Bytes) -> Result<Json<CallCheck>, Refusal> {
     let (DraftCall { call }, state) = (extract::json(&body)?, app.node.serving()?);
-    let refusal = app.system.read(&app.node, move || state.draft()?.refusal_of(&call)).await?;
+    let refusal = app.limits.system.read(&app.node, move || state.draft()?.refusal_of(&call)).await?;
     Ok(Json(CallCheck { refusal: refusal.map(stepwise_types::reason::in_words) }))
 }
 
@@ -53,7 +53,7 @@ pub async fn upgrade(
 ) -> Result<Json<Governance>, Refusal> {
     let state = app.state_from(wanted.min_height)?;
     let chain = views::governance(&app, &state);
-    app.system.read(&app.node, move || with_decisions(chain, &state).map(Json)).await
+    app.limits.system.read(&app.node, move || with_decisions(chain, &state).map(Json)).await
 }
 
 /// Adds what takes the disk.
@@ -77,7 +77,7 @@ pub async fn decision(
     let state = app.state_from(wanted.min_height)?;
     let absent =
         Problem::new(Cause::NotFound, format!("motion {sequence} is undecided at height {}", state.height()));
-    Ok(Json(app.system.read(&app.node, move || state.decision(sequence)).await?.ok_or(absent)?))
+    Ok(Json(app.limits.system.read(&app.node, move || state.decision(sequence)).await?.ok_or(absent)?))
 }
 
 /// Get a module that the chain stores, such as the one that it runs
@@ -85,7 +85,7 @@ pub async fn decision(
     responses((status = 200, description = "The module", content_type = "application/wasm")))]
 pub async fn code(State(app): Shared, Segment(hash): Segment<Hash>) -> Result<impl IntoResponse, Refusal> {
     let state = app.node.serving()?;
-    let code = app.copies.read(&app.node, move || state.code(&hash)).await?;
+    let code = app.limits.copies.read(&app.node, move || state.code(&hash)).await?;
     let code =
         code.ok_or_else(|| Problem::new(Cause::NotFound, format!("the chain stores no module {hash}")))?;
     Ok(([(CONTENT_TYPE, "application/wasm")], code))
@@ -99,7 +99,7 @@ pub async fn parked(
     Parameters(wanted): Parameters<MinHeight>,
 ) -> Result<Json<ParkedItems>, Refusal> {
     let state = app.state_from(wanted.min_height)?;
-    app.system.read(&app.node, move || list_parked(&state).map(Json)).await
+    app.limits.system.read(&app.node, move || list_parked(&state).map(Json)).await
 }
 
 fn list_parked(state: &stepwise_engine::State) -> Result<ParkedItems, Fault> {

@@ -37,7 +37,7 @@ pub async fn check(
     let state = freshness.reach(&app).await?;
     let has_calls = calls[0].part.is_some();
     let Some((index, rejection)) =
-        app.queries.read(&app.node, move || state.flaw_before_signing(&calls)).await?
+        app.limits.queries.read(&app.node, move || state.flaw_before_signing(&calls)).await?
     else {
         return Ok(StatusCode::NO_CONTENT);
     };
@@ -118,7 +118,13 @@ pub async fn outcome(
         move || transaction.is_signed(state.chain_id()).then(|| state.ending_of(&transaction)).transpose();
     let detail =
         "these bytes were not signed for this chain, so it cannot tell what became of the transaction";
-    match app.queries.read(&app.node, look).await?.ok_or_else(|| Problem::new(Cause::BadSignature, detail))? {
+    match app
+        .limits
+        .queries
+        .read(&app.node, look)
+        .await?
+        .ok_or_else(|| Problem::new(Cause::BadSignature, detail))?
+    {
         Some(ending) if ending.status == Fate::Expired && may_have_short_copy => {
             Ok(Json(TransactionStatus { id, ..search(&app, identity, short.life()).await? }))
         }
@@ -141,7 +147,7 @@ pub struct Place {
 /// What the node's blocks show of a transaction whose `life` is over. It is `unknown` if one is missing.
 async fn search(app: &App, id: Hash, life: RangeInclusive<Height>) -> Result<TransactionStatus, Refusal> {
     let history = app.node.history()?;
-    let turns = app.turns_for(&app.blocks, &history, *life.start());
+    let turns = app.limits.turns_for(&app.limits.blocks, &history, *life.start());
     let read = move || {
         let mut fate = Fate::Expired;
         for height in life {
@@ -186,7 +192,7 @@ pub async fn query(
     let (height, node) = (state.height(), app.node.clone());
     let answer =
         move || state.query_as(viewer.member(), &request).map_err(|error| node.unanswered(&state, error));
-    let result = app.queries.quick_read(answer).await??;
+    let result = app.limits.queries.quick_read(answer).await??;
     Ok(Json(Answer { height, result: raw(result)? }))
 }
 

@@ -45,6 +45,6 @@ pub async fn change_keys(
 ) -> Result<(StatusCode, Json<Accepted>), Refusal> {
     let (node, change) = (app.node.clone(), extract::json::<KeyChange>(&body)?);
     viewer.acts_for(&change.to.member)?;
-    let id = app.key_changes.run(async move { node.govern(Message::Keys(change)).await }).await??;
+    let id = app.limits.key_changes.run(async move { node.govern(Message::Keys(change)).await }).await??;
     Ok((StatusCode::ACCEPTED, Json(Accepted { id })))
 }

@@ -20,8 +20,7 @@ pub use tip::{LastRound, confirmed_tip};
 
 use crate::{
     App,
-    gate::Lanes,
-    lanes::{self, Lane, Limits},
+    limits::{self, Limits, bounds::*},
     openapi,
     refusal::Refusal,
     witness,
@@ -33,36 +32,15 @@ use axum::{
     routing::get,
 };
 use bytes::Bytes;
-use std::{num::NonZeroU32, sync::Arc};
-use stepwise_types::{
-    api::{Cause, MAX_BODY_BYTES, MAX_RECOVERY_BYTES, Problem},
-    limits::{MAX_CALL_BYTES, MAX_CODE_BYTES, MAX_ENVELOPE_BYTES},
-};
+use std::sync::Arc;
+use stepwise_types::api::{Cause, Problem};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 type Shared = State<Arc<App>>;
 type Routes = OpenApiRouter<Arc<App>>;
 
-const SUBMITTING: Limits =
-    Limits { requests: 8192, body_bytes: MAX_BODY_BYTES, memory_bytes: 64 << 20, reserved: false };
-const QUERYING: Limits = Limits { body_bytes: MAX_CALL_BYTES, ..SUBMITTING };
-/// An envelope whose every byte is escaped fits.
-const CHECKING: Limits = Limits { body_bytes: 6 * MAX_ENVELOPE_BYTES + 4096, ..SUBMITTING };
-/// These mostly wait, at no cost but their connection.
-const FOLLOWING: Limits =
-    Limits { requests: 16_384, body_bytes: 0, memory_bytes: 128 << 20, reserved: false };
-const PROVING: Limits = Limits { requests: 64, ..QUERYING };
-const FEEDING: Limits = Limits { requests: 1024, ..FOLLOWING };
-const COPYING: Limits = Limits { requests: 128, body_bytes: stepwise_chain::MAX_REQUEST_BYTES, ..FOLLOWING };
-const GOVERNING: Limits = Limits { requests: 256, memory_bytes: 32 << 20, reserved: true, ..SUBMITTING };
-const RECOVERING: Limits =
-    Limits { requests: 4, body_bytes: MAX_RECOVERY_BYTES, memory_bytes: MAX_RECOVERY_BYTES, reserved: true };
-const CHANGING_KEYS: Limits = Limits { body_bytes: 8 << 10, ..GOVERNING };
-const COMPARING: Limits = Limits { requests: 8, body_bytes: MAX_CODE_BYTES, ..GOVERNING };
-const WATCHING: Limits = Limits { requests: 1024, body_bytes: 0, ..GOVERNING };
-
-pub fn router(requests_per_second: NonZeroU32, lanes: &mut Lanes) -> Router<Arc<App>> {
-    let (router, document) = routes(requests_per_second, lanes).split_for_parts();
+pub fn router(limits: &mut Limits) -> Router<Arc<App>> {
+    let (router, document) = routes(limits).split_for_parts();
     let document = Bytes::from(openapi::finish(document));
     router
         .merge(dashboard::files())
@@ -71,10 +49,10 @@ pub fn router(requests_per_second: NonZeroU32, lanes: &mut Lanes) -> Router<Arc<
         .method_not_allowed_fallback(async |request| refuse(request, Cause::WrongMethod))
 }
 
-fn routes(requests_per_second: NonZeroU32, lanes: &mut Lanes) -> Routes {
-    let mut lane = |limits: Limits, routes: Vec<_>| {
+fn routes(limits: &mut Limits) -> Routes {
+    let mut lane = |bounds: Bounds, routes: Vec<_>| {
         let routes = routes.into_iter().fold(Routes::new(), Routes::routes);
-        lanes.add(Lane::new(limits, requests_per_second), &routes.get_openapi().paths);
+        limits.add_lane(bounds, &routes.get_openapi().paths);
         routes
     };
     let following = vec![
@@ -115,7 +93,7 @@ fn routes(requests_per_second: NonZeroU32, lanes: &mut Lanes) -> Routes {
         .merge(lane(COMPARING, vec![routes!(dashboard::compare_module)]))
         .merge(lane(CHANGING_KEYS, vec![routes!(members::change_keys)]))
         .merge(lane(RECOVERING, vec![routes!(recovery::testify, recovery::recover)]))
-        .merge(lane(witness::LIMITS, vec![routes!(witness::witness)]))
+        .merge(lane(WITNESSING, vec![routes!(witness::witness)]))
         .merge(lane(WATCHING, watching))
         .merge(lane(WATCHING, vec![routes!(tip::tip)]))
         // These take no memory and never wait, so nothing may refuse them.
@@ -127,7 +105,7 @@ fn routes(requests_per_second: NonZeroU32, lanes: &mut Lanes) -> Routes {
 fn refuse(request: Request, cause: Cause) -> Refusal {
     let detail =
         format!("no route takes {} {}; /openapi.json lists them", request.method(), request.uri().path());
-    lanes::discard(request.into_body().into_data_stream());
+    limits::discard(request.into_body().into_data_stream());
     Problem::new(cause, detail).into()
 }
 
@@ -138,7 +116,8 @@ mod tests {
     #[test]
     fn the_openapi_document_in_the_repository_is_current() {
         let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/openapi.json");
-        let document = openapi::finish(routes(NonZeroU32::MIN, &mut Lanes::new(0)).into_openapi()) + "\n";
+        let limits = &mut Limits::new(1, 1, std::num::NonZeroU32::MIN).unwrap();
+        let document = openapi::finish(routes(limits).into_openapi()) + "\n";
         if std::env::var_os("UPDATE_OPENAPI").is_some() {
             std::fs::write(path, &document).unwrap();
         }

@@ -61,7 +61,7 @@ pub async fn payment_id(
             let is_whole = record.as_ref().is_some_and(|it| it.calls.iter().all(Option::is_some));
             Ok::<_, Fault>((is_whole, Json(PaymentStatus { height, member, record }).into_response()))
         };
-        let (is_whole, answer) = app.queries.read(&app.node, read).await?;
+        let (is_whole, answer) = app.limits.queries.read(&app.node, read).await?;
         let has_next = || Ok::<_, Refusal>((app.node.serving()?.height() > height).then_some(()));
         if is_whole || app.until(deadline, has_next).await?.is_none() {
             return Ok(answer);

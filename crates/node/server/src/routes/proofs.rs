@@ -74,5 +74,5 @@ pub async fn proof(
         let handovers = node.epochs()?.encoded();
         Ok(Json(ProvenAnswer { height, result: raw(result)?, query, header, seal, proof, handovers }))
     };
-    app.proofs.quick_read(prove).await?
+    app.limits.proofs.quick_read(prove).await?
 }

@@ -140,7 +140,7 @@ async fn ask<T: Send + 'static>(
     let (mut steps, deadline) = (app.indexing.steps(), NEXT_BLOCK_WAIT.deadline());
     loop {
         let (index, chain, read) = (app.indexing.index()?, indexing::chain(&app.node)?, read.clone());
-        let answer = app.statements.read(&app.node, move || read(index, chain)).await?;
+        let answer = app.limits.statements.read(&app.node, move || read(index, chain)).await?;
         let is_early =
             answer.as_ref().is_err_and(|problem| problem.is(Cause::NotYet)) && deadline.elapsed().is_zero();
         if !is_early || timeout_at(deadline, steps.changed()).await.is_err() {

@@ -5,7 +5,7 @@ use crate::{
     App,
     access::{Viewer, public_problem},
     extract::{self, Calls},
-    lanes,
+    limits,
     refusal::Refusal,
 };
 use axum::{
@@ -54,7 +54,7 @@ pub async fn submit(
     Extension(viewer): Extension<Viewer>,
     body: Bytes,
 ) -> Result<Response, Refusal> {
-    let room = |calls| app.array_elements.take(calls).ok_or_else(|| lanes::busy("array elements"));
+    let room = |calls| app.limits.array_elements.take(calls).ok_or_else(|| limits::busy("array elements"));
     if !body.trim_ascii_start().starts_with(b"[") {
         let calls = parse(&app, body, extract::transaction).await?;
         let _room = (calls.len() > 1).then(|| room(calls.len())).transpose()?;
@@ -80,7 +80,7 @@ async fn parse<T: Send + 'static>(
     Ok(if body.len() <= MAX_CALL_BYTES {
         read(&body)
     } else {
-        app.parsing.blocking(move || read(&body)).await?
+        app.limits.parsing.blocking(move || read(&body)).await?
     }?)
 }
 
@@ -148,7 +148,7 @@ async fn hand_in(app: &App, viewer: Viewer, transactions: Vec<Transaction>) -> V
     }
     let (node, count) = (app.node.clone(), transactions.len());
     let bytes = SentBytes::of_all(&transactions).max(REQUEST_BYTES);
-    let Some(room) = app.intake.take(bytes) else { return vec![Err(Refused::Full); count] };
+    let Some(room) = app.limits.intake.take(bytes) else { return vec![Err(Refused::Full); count] };
     let verdicts = tokio::spawn(async move {
         let _room = room;
         node.submit(transactions).await

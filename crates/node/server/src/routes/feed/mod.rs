@@ -105,7 +105,7 @@ pub async fn feed(
     // Block 0 ran nothing.
     let from = if from.height == 0 { Cursor { height: 1, index: 0, ..from } } else { from };
     let (subject, shared) = (Subject { account, owner, reader: viewer.member() }, app.clone());
-    let turns = app.turns_for(&app.feed, &history, from.height);
+    let turns = app.limits.turns_for(&app.limits.feed, &history, from.height);
     let read = move || {
         let (state, history, cache) = (&state, &history, &shared.feed_cache);
         let upgrades = subject.upgrades(&shared, (state, history, &epochs), from.height)?;

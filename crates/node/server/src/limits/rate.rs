@@ -1,6 +1,6 @@
 //! Bounds the requests that one client address makes in a second.
 
-use crate::shares::client;
+use super::caller::client;
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,

@@ -3,7 +3,7 @@
 //! Each connection starts as a stranger's. Known callers get only the ordinary seats, so a full listener always has a
 //! stranger's connection to close, and a newcomer always gets the chance to say who it is.
 
-use super::Caller;
+use super::caller::{Caller, client};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, net::IpAddr, sync::Arc};
 use tokio::sync::oneshot;
@@ -56,7 +56,7 @@ impl Seats {
             table.strangers.push_out_above(0);
         }
         table.last_number += 1;
-        let (caller, number) = (Caller::Stranger(super::client(address)), table.last_number);
+        let (caller, number) = (Caller::Stranger(client(address)), table.last_number);
         let (stay, pushed_out) = oneshot::channel();
         table.strangers.insert(caller, number, stay);
         (Seat { table: self.0.clone(), number, caller: caller.into() }, pushed_out)

@@ -1,11 +1,12 @@
 //! Bounds the requests and the memory of each kind of work. Past a bound, a request is refused at once.
 
-use crate::{
-    connections::{self, Origin},
+use super::{
+    Origin,
+    bounds::{self, Bounds},
     rate::Rate,
-    refusal::Refusal,
-    shares::{Room, Taken},
+    room::{Room, Taken},
 };
+use crate::refusal::Refusal;
 use axum::{
     body::{Body, BodyDataStream, HttpBody},
     extract::{DefaultBodyLimit, Extension, Request, State},
@@ -34,23 +35,10 @@ const BODY_TIME: Duration = Duration::from_secs(30);
 /// A flood of large bodies therefore cannot keep out a small one, such as an approval.
 const FREE_BYTES: usize = 32 << 10;
 
-/// The bounds of one kind of work.
-#[derive(Clone, Copy)]
-pub struct Limits {
-    /// Requests being handled at once.
-    pub requests: usize,
-    /// The body of one request.
-    pub body_bytes: usize,
-    /// All large bodies in memory, of requests and of answers.
-    pub memory_bytes: usize,
-    /// Whether a spare connection may use the lane, and a new body may push out one that is still arriving.
-    pub reserved: bool,
-}
-
 /// One kind of work, with room of its own.
 #[derive(Clone)]
 pub struct Lane {
-    pub limits: Limits,
+    pub bounds: Bounds,
     requests: Room,
     memory: Room,
     /// The connections that its requests share with those of other lanes, and its number among them.
@@ -72,68 +60,68 @@ impl<T: AsRef<[u8]>> AsRef<[u8]> for Charged<T> {
     }
 }
 
-/// [`pass`] as a middleware.
+/// [`Lane::pass`] as a middleware.
 pub async fn admit(
     State(lane): State<Lane>,
     Extension(origin): Extension<Origin>,
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    pass(&lane, origin, request, |request| next.run(request)).await
-}
-
-/// Receives the body, then runs the handler if the lane has room.
-pub async fn pass<F: Future<Output = Response>>(
-    lane: &Lane,
-    origin: Origin,
-    request: Request,
-    handler: impl FnOnce(Request) -> F,
-) -> Result<Response, Refusal> {
-    let (parts, body) = request.into_parts();
-    if origin.is_spare && !lane.limits.reserved {
-        discard(body.into_data_stream());
-        return Err(busy("connections"));
-    }
-    if !lane.rate.allows(origin.address, Instant::now()) {
-        discard(body.into_data_stream());
-        return Err(busy("requests a second from this address"));
-    }
-    // The body comes first, so that a slow sender holds no place among the requests.
-    let body = lane.receive(body).await?;
-    let Some(_place) = lane.place() else {
-        // Left open, the connections of refused requests would take the other lanes' share.
-        return Ok(([(header::CONNECTION, "close")], busy("requests")).into_response());
-    };
-    let mut request = Request::from_parts(parts, body.clone().into());
-    DefaultBodyLimit::disable().apply(&mut request);
-    let response = handler(request).await;
-    drop(body);
-    if response.body().size_hint().upper().is_some_and(|bytes| bytes <= FREE_BYTES as u64) {
-        return Ok(response);
-    }
-    let (parts, answer) = response.into_parts();
-    // A 4xx would tell the sender that nothing was taken.
-    let no_room = |refusal| match parts.status {
-        StatusCode::ACCEPTED => Problem::new(Cause::AnswerLost, "send the same bytes again").into(),
-        _ => refusal,
-    };
-    let bytes = axum::body::to_bytes(answer, usize::MAX).await.map_err(|_| no_room(busy("answers")))?;
-    let answer = Charged { _room: lane.charge(bytes.len()).map_err(no_room)?, bytes };
-    Ok(Response::from_parts(parts, Bytes::from_owner(answer).into()))
+    lane.pass(origin, request, |request| next.run(request)).await
 }
 
 impl Lane {
     /// Each request that waits holds a connection, so no lane gets more than half of those.
-    pub fn new(limits: Limits, requests_per_second: NonZeroU32) -> Self {
-        let requests = Room::new(limits.requests.min(connections::limit() / 2));
-        let memory = Room::new(limits.memory_bytes);
+    pub fn new(bounds: Bounds, requests_per_second: NonZeroU32) -> Self {
+        let requests = Room::new(bounds.requests.min(bounds::connections() / 2));
+        let memory = Room::new(bounds.memory_bytes);
         let rate = Rate::new(requests_per_second).into();
-        Self { limits, requests, memory, connections: None, rate, crowded: Arc::default() }
+        Self { bounds, requests, memory, connections: None, rate, crowded: Arc::default() }
     }
 
     /// Makes it the lane with this `number` among several, whose waiting requests together leave `connections` free.
     pub fn sharing(self, connections: &Room, number: usize) -> Self {
-        Self { connections: (!self.limits.reserved).then(|| (connections.clone(), number)), ..self }
+        Self { connections: (!self.bounds.reserved).then(|| (connections.clone(), number)), ..self }
+    }
+
+    /// Receives the body, then runs the handler if it has room.
+    pub async fn pass<F: Future<Output = Response>>(
+        &self,
+        origin: Origin,
+        request: Request,
+        handler: impl FnOnce(Request) -> F,
+    ) -> Result<Response, Refusal> {
+        let (parts, body) = request.into_parts();
+        if origin.is_spare && !self.bounds.reserved {
+            discard(body.into_data_stream());
+            return Err(busy("connections"));
+        }
+        if !self.rate.allows(origin.address, Instant::now()) {
+            discard(body.into_data_stream());
+            return Err(busy("requests a second from this address"));
+        }
+        // The body comes first, so that a slow sender holds no place among the requests.
+        let body = self.receive(body).await?;
+        let Some(_place) = self.place() else {
+            // Left open, the connections of refused requests would take the other lanes' share.
+            return Ok(([(header::CONNECTION, "close")], busy("requests")).into_response());
+        };
+        let mut request = Request::from_parts(parts, body.clone().into());
+        DefaultBodyLimit::disable().apply(&mut request);
+        let response = handler(request).await;
+        drop(body);
+        if response.body().size_hint().upper().is_some_and(|bytes| bytes <= FREE_BYTES as u64) {
+            return Ok(response);
+        }
+        let (parts, answer) = response.into_parts();
+        // A 4xx would tell the sender that nothing was taken.
+        let no_room = |refusal| match parts.status {
+            StatusCode::ACCEPTED => Problem::new(Cause::AnswerLost, "send the same bytes again").into(),
+            _ => refusal,
+        };
+        let bytes = axum::body::to_bytes(answer, usize::MAX).await.map_err(|_| no_room(busy("answers")))?;
+        let answer = Charged { _room: self.charge(bytes.len()).map_err(no_room)?, bytes };
+        Ok(Response::from_parts(parts, Bytes::from_owner(answer).into()))
     }
 
     fn place(&self) -> Option<(Taken, Option<Taken>)> {
@@ -157,7 +145,7 @@ impl Lane {
 
     /// Charges for bytes as they arrive, so that announcing a large body reserves nothing.
     async fn collect(&self, announced: u64, chunks: &mut BodyDataStream) -> Result<Bytes, Refusal> {
-        let limit = self.limits.body_bytes;
+        let limit = self.bounds.body_bytes;
         let too_large =
             || Problem::new(Cause::TooLarge, format!("this route takes a body of {limit} bytes at most"));
         if announced > limit as u64 {
@@ -192,7 +180,7 @@ impl Lane {
     async fn make_room(&self, bytes: usize) -> Result<Option<Taken>, Refusal> {
         loop {
             match self.charge(bytes) {
-                Err(_) if self.limits.reserved => self.crowded.notify_one(),
+                Err(_) if self.bounds.reserved => self.crowded.notify_one(),
                 room => return room,
             }
             sleep(Duration::from_millis(1)).await;
@@ -222,6 +210,7 @@ pub fn busy(what: &str) -> Refusal {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::listener;
     use axum::{Router, middleware::from_fn_with_state, routing::post};
     use std::net::SocketAddr;
     use tokio::{
@@ -231,7 +220,7 @@ mod tests {
     };
 
     const LARGE: usize = 1 << 20;
-    const ORDINARY: Limits = Limits { requests: 2, body_bytes: LARGE, memory_bytes: LARGE, reserved: false };
+    const ORDINARY: Bounds = Bounds { requests: 2, body_bytes: LARGE, memory_bytes: LARGE, reserved: false };
 
     /// `/hold` reports that it has begun and never answers. `/echo` shares its lane; `/govern` does not.
     struct Server {
@@ -246,18 +235,18 @@ mod tests {
                 begin.send(()).await.unwrap();
                 std::future::pending::<()>().await
             };
-            let lane = |limits| from_fn_with_state(Lane::new(limits, NonZeroU32::MAX), admit);
+            let lane = |bounds| from_fn_with_state(Lane::new(bounds, NonZeroU32::MAX), admit);
             let echo = post(async |body: Bytes| body.len().to_string());
             let ordinary = Router::new().route("/hold", post(hold)).route("/echo", echo.clone());
             let ordinary = ordinary.route("/take", post((StatusCode::ACCEPTED, vec![0; FREE_BYTES + 1])));
             let reserved =
-                Router::new().route("/govern", echo).layer(lane(Limits { reserved: true, ..ORDINARY }));
+                Router::new().route("/govern", echo).layer(lane(Bounds { reserved: true, ..ORDINARY }));
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let address = listener.local_addr().unwrap();
-            tokio::spawn(connections::accept(
+            tokio::spawn(listener::accept(
                 listener,
                 crate::access::Door::Open,
-                connections::Site::new(ordinary.layer(lane(ORDINARY)).merge(reserved), None),
+                listener::Site::new(ordinary.layer(lane(ORDINARY)).merge(reserved), None),
                 connections,
             ));
             Self { address, begun }
@@ -313,7 +302,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_stalled_sender_gives_way_to_an_upload() {
-        let lane = Lane::new(Limits { reserved: true, ..ORDINARY }, NonZeroU32::MAX);
+        let lane = Lane::new(Bounds { reserved: true, ..ORDINARY }, NonZeroU32::MAX);
         let stall = |bytes| {
             let start = futures::stream::iter([Ok::<_, std::io::Error>(vec![0; bytes])]);
             Box::pin(lane.receive(Body::from_stream(start.chain(futures::stream::pending()))))

@@ -1,8 +1,8 @@
-//! Accepts connections, and bounds their number and how long a silent one may stay.
+//! Accepts connections, and speaks HTTP on them until they fall silent.
 
 use crate::{
     access::{Door, Peer, Viewer},
-    shares::{Caller, Queues, Seat, Seats, in_turn},
+    limits::{Caller, Origin, Queues, Seat, Seats, in_turn},
     unparsed::{self, Answering, OwnAnswers},
 };
 use axum::{
@@ -14,7 +14,6 @@ use axum::{
 use http_body_util::BodyExt;
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use rustix::process::{Resource, getrlimit};
 use std::{convert::Infallible, io, net::IpAddr, sync::Arc, time::Duration};
 use stepwise_types::{Hash, api::CHAIN_HEADER};
 use tokio::{
@@ -26,7 +25,6 @@ use tokio::{
 use tokio_io_timeout::TimeoutStream;
 use tower::ServiceExt;
 
-const MAX_CONNECTIONS: u64 = 16_384;
 const BACKLOG: i32 = 4096;
 
 /// The wait for a request's headers, which is also how long an idle connection is kept.
@@ -37,14 +35,6 @@ const WRITE_STALL: Duration = Duration::from_secs(15);
 
 /// A connection's buffers, and so the size of a request's line and headers.
 const BUFFER_BYTES: usize = 32 << 10;
-
-/// Where a request came from.
-#[derive(Clone, Copy)]
-pub struct Origin {
-    pub address: IpAddr,
-    /// All ordinary connections were taken. This one serves one request, and only for governance or health.
-    pub is_spare: bool,
-}
 
 /// What a listener serves.
 #[derive(Clone)]
@@ -70,13 +60,6 @@ impl Site {
         headers.extend(self.chain_id.clone().map(|id| (const { HeaderName::from_static(CHAIN_HEADER) }, id)));
         response
     }
-}
-
-/// How many ordinary connections to allow. Clients must never take the files that the store needs,
-/// so they get half of what the process may open.
-pub fn limit() -> usize {
-    getrlimit(Resource::Nofile).current.map_or(MAX_CONNECTIONS, |files| MAX_CONNECTIONS.min(files / 2))
-        as usize
 }
 
 /// Lengthens the queue of connections to accept. Past the default, a client waits a second to connect.

@@ -1,6 +1,7 @@
 //! Lets a few requests at a time use the blocking threads, which the chain's own work needs too.
 
-use crate::{refusal::Refusal, shares::Queues};
+use super::Queues;
+use crate::refusal::Refusal;
 use parking_lot::Mutex;
 use std::{
     sync::Arc,

@@ -1,14 +1,4 @@
-//! Shares the node out among its callers, so that one who floods it delays only itself.
-//!
-//! `seats` shares a listener's connections, `room` a lane's requests and memory, and `time` the threads.
-
-mod room;
-mod seats;
-mod time;
-
-pub use room::{Room, Taken};
-pub use seats::{Seat, Seats};
-pub use time::{Queues, in_turn};
+//! Who a connection or a request is charged to.
 
 use crate::access::Viewer;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
@@ -16,6 +6,14 @@ use stepwise_types::PublicKey;
 
 tokio::task_local! {
     static CALLER: Caller;
+}
+
+/// Where a request came from.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub address: IpAddr,
+    /// All ordinary connections were taken. This one serves one request, and only for governance or health.
+    pub is_spare: bool,
 }
 
 /// Whose share a connection or a request uses.
@@ -51,7 +49,7 @@ impl Caller {
 }
 
 /// One IPv6 client has a whole /64.
-pub fn client(address: IpAddr) -> IpAddr {
+pub(super) fn client(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,
