@@ -46,7 +46,7 @@ pub use member_keys::{KeyChange, MemberKeys};
 pub use names::Names;
 pub use position::{Leg, Position};
 pub use progress::{Phase, Progress};
-pub use protocol::{Protocol, Rules, Unsupported};
+pub use protocol::{Formats, Protocol, Rules, Unsupported};
 pub use receipts::{Receipts, encoded_receipts_hash, receipts_hash};
 pub use same_json::same_json;
 pub use transaction::{Transaction, Void};

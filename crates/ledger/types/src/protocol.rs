@@ -14,6 +14,9 @@ pub struct Rules {
     /// Its fingerprint, in hex. It is written out, so that a later version's new field cannot change it.
     #[borsh(skip)]
     fingerprint: &'static str,
+    /// What nodes store and serve. It changes no block, so it is no part of the fingerprint.
+    #[borsh(skip)]
+    pub formats: Formats,
     /// A motion can change the validators and the operators.
     pub changes_roster: bool,
     /// The node's own reasons are stored and hashed as codes, and not in words.
@@ -142,6 +145,19 @@ pub struct Rules {
     pub weighs_honestly: bool,
 }
 
+/// What a node keeps as 0.8.0 has it under a protocol, so that it can go back, and so that both give clients one answer.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Formats {
+    /// A successor that is founded under this protocol marks the feed's cursors with its id.
+    pub marks_successors: bool,
+    /// A cursor of the feed has the hash of the last block that was read.
+    pub hashes_cursors: bool,
+    /// The history packs its blocks.
+    pub packs_blocks: bool,
+    /// The store keeps its headers in tiles.
+    pub has_tiles: bool,
+}
+
 impl Rules {
     /// The form in which a reason is stored and hashed.
     pub fn stored(&self, reason: String) -> String {
@@ -157,6 +173,12 @@ static TABLE: [Rules; 6] = [PROTOCOL_1, PROTOCOL_2, PROTOCOL_3, PROTOCOL_4, PROT
 const PROTOCOL_1: Rules = Rules {
     version: 1,
     fingerprint: "0000000000000000000000000000000000000000000000000000000000000000",
+    formats: Formats {
+        marks_successors: false,
+        hashes_cursors: false,
+        packs_blocks: false,
+        has_tiles: false,
+    },
     changes_roster: false,
     coded_reasons: false,
     concurrent_motions: false,
@@ -246,6 +268,7 @@ const PROTOCOL_2: Rules = Rules {
 const PROTOCOL_3: Rules = Rules {
     version: 3,
     fingerprint: "4c5c93f28581360521a3407548536de874864f377886a466f336dc193e3284dc",
+    formats: Formats { marks_successors: true, ..PROTOCOL_2.formats },
     guards_corrections: true,
     ranks_demands: true,
     repairs_in_pause: true,
@@ -264,6 +287,7 @@ const PROTOCOL_3: Rules = Rules {
 const PROTOCOL_4: Rules = Rules {
     version: 4,
     fingerprint: "9e064d0c3aed7055b16e505d38193f5756f1bde0d2ed9a1e53ac8e6d0025b292",
+    formats: Formats { hashes_cursors: true, packs_blocks: true, ..PROTOCOL_3.formats },
     binds_branch: true,
     requires_marks: true,
     returns: true,
@@ -302,6 +326,7 @@ const PROTOCOL_5: Rules = Rules {
 const PROTOCOL_6: Rules = Rules {
     version: 6,
     fingerprint: "57477085ee061a31ee2924fe76b9e36bb418dea7e3816f0035740ec4e1700126",
+    formats: Formats { has_tiles: true, ..PROTOCOL_5.formats },
     raises_itself: true,
     has_one_payment_identity: true,
     voids_twin_calls: true,

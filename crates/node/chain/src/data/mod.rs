@@ -97,9 +97,6 @@ struct Current {
     beside: Option<(Height, Arc<Mutex<Beside>>)>,
 }
 
-/// Under an earlier protocol a node may go back to 0.8.0, which cannot open a store with tiles.
-const FIRST_WITH_TILES: u32 = 6;
-
 impl Current {
     fn advance(&mut self, state: State, seal: Option<Seal>) {
         let header = state.header().clone();
@@ -175,7 +172,7 @@ impl Data {
             dispute: Mutex::default(),
             _lock: lock,
         }));
-        data.pack_under(genesis.params.protocol.version);
+        data.pack_under(genesis.params.protocol);
         data.recall_archive();
         data.forget_fenced();
         data.forget_given_up()?;
@@ -197,11 +194,11 @@ impl Data {
         if *state.chain_id() != expected {
             return Err(Error::Refused(format!("the data is of chain {}, not {expected}", state.chain_id())));
         }
-        if store.set_tiles(state.rules().version >= FIRST_WITH_TILES)? {
+        if store.set_tiles(state.rules().formats.has_tiles)? {
             drop(state);
             return self.load(store);
         }
-        self.pack_under(state.rules().version);
+        self.pack_under(state.system().protocols.current);
         let mut current =
             Current { store, state: state.clone(), sealed: None, offered: VecDeque::new(), beside: None };
         for height in window_of(height) {
@@ -217,9 +214,9 @@ impl Data {
         Ok(current)
     }
 
-    /// Packs later blocks if the chain has reached protocol 4. Until then it writes them as earlier releases did.
-    fn pack_under(&self, protocol: u32) {
-        if protocol >= 4 {
+    /// Packs later blocks, if the chain has reached a protocol under which nodes do.
+    fn pack_under(&self, protocol: stepwise_types::Protocol) {
+        if protocol.rules().is_ok_and(|rules| rules.formats.packs_blocks) {
             self.0.history.pack_from_now(&self.0.genesis);
         }
     }
@@ -297,7 +294,7 @@ impl Data {
             archive.step(&current, &state, &self.0.history, &self.epochs())?;
         }
         announce();
-        self.pack_under(state.rules().version);
+        self.pack_under(state.system().protocols.current);
         current.store.commit_unsynced(state.tree(), &encode(state.header()))?;
         current.advance(state, seal);
         // Dropping the old versions can remove files, which readers should not wait for.

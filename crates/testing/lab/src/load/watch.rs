@@ -295,7 +295,7 @@ async fn record_governance(
     if let Some(pending) = chain.pending.filter(|pending| pending.stage == Stage::LockedIn) {
         session.recorder.add(Event::LockedIn(pending.terms));
     }
-    if header.code_hash != *code && chain.rules.protocol >= 4 {
+    if header.code_hash != *code && chain.rules.in_force().converts_at_rate {
         record_taken(session, client, header.height).await?;
     }
     *code = header.code_hash;

@@ -134,7 +134,7 @@ pub async fn feed(
 /// What a chain's pages say before any loss. A successor that was founded before protocol 3 has given out no marks.
 fn first_issuer(state: &stepwise_engine::State) -> Issuer {
     let params = &state.genesis_document().params;
-    if params.is_successor() && params.protocol.version >= 3 {
+    if params.is_successor() && params.protocol.rules().is_ok_and(|rules| rules.formats.marks_successors) {
         mark(*state.chain_id())
     } else {
         Issuer::Chain

@@ -76,9 +76,8 @@ impl Reading<'_> {
             }
         }
         let Page { calls, mut next, .. } = page;
-        // Clients compare the cursors of several nodes, and those of 0.7.0 have no hash before protocol 4.
         if next != from {
-            next.after = if state.rules().version >= 4 { hash_at(next)? } else { None };
+            next.after = if state.rules().formats.hashes_cursors { hash_at(next)? } else { None };
         }
         let owner = self.filter.owner();
         Ok(Ok(FeedPage { calls, next, complete_height: next.height - 1, height: state.height(), owner }))
