@@ -51,3 +51,21 @@ pub use roll_call::Inquiry;
 pub use validator::{Network, Seat, StartingPoint};
 pub use voter::{Status, Voter, Votes};
 pub use wait::Wait;
+
+/// Whether a panic in this source file is a failure of consensus: of this crate, its library or the storage under both.
+///
+/// The task cannot tell, since the library's tasks also run the node's code. The cryptography crate does not count: it
+/// also checks transactions, and touches no storage.
+pub fn is_own_source(file: &str) -> bool {
+    let is_beside = |root: &str| file.starts_with(root.trim_end_matches("lib.rs"));
+    let is_library = file.contains("commonware-") && !file.contains("commonware-cryptography");
+    is_library || is_beside(file!()) || is_beside(stepwise_host::ROOT_SOURCE)
+}
+
+#[test]
+fn a_panic_is_its_own_only_in_its_sources_and_those_below_it() {
+    let own =
+        [file!(), "crates/node/host/src/runtime/storage.rs", "registry/commonware-storage-1.0.0/src/lib.rs"];
+    let others = ["crates/ledger/engine/src/lib.rs", "registry/commonware-cryptography-1.0.0/src/lib.rs"];
+    assert_eq!((own.map(is_own_source), others.map(is_own_source)), ([true; 3], [false; 2]));
+}

@@ -13,3 +13,6 @@ pub mod sim;
 
 pub use clock_memory::{ClockMemory, ClockReply, WitnessClock};
 pub use host::{Host, HostConfig, Task, Traffic};
+
+/// This file, as a panic would name it.
+pub const ROOT_SOURCE: &str = file!();

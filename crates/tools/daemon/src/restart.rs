@@ -58,7 +58,7 @@ pub fn on_panic(home: &Home) {
             return tracing::error!("gave up work that met a bug ({panic})");
         }
         let file = panic.location().map_or("", |location| location.file());
-        if is_consensus(file) {
+        if stepwise_consensus::is_own_source(file) {
             let is_full = OsDisk::new(&folder).free_bytes().is_ok_and(|free| free < MIN_FREE_BYTES);
             let cause = panic.payload_as_str().unwrap_or("no reason given");
             let what = if is_full { "its disk is full" } else { "consensus failed" };
@@ -113,13 +113,6 @@ fn try_writing(folder: &Path) -> io::Result<()> {
     let mut file = tempfile::tempfile_in(folder)?;
     file.write_all(&[0])?;
     file.sync_all()
-}
-
-/// Whether a panic in this source file is a failure of consensus. The cryptography crate does not count: it
-/// also checks transactions, and touches no storage.
-fn is_consensus(file: &str) -> bool {
-    ["commonware-", "crates/node/consensus/", "crates/node/host/"].iter().any(|part| file.contains(part))
-        && !file.contains("commonware-cryptography")
 }
 
 /// The standard report would wait for stderr, and leave the node half alive meanwhile.
