@@ -22,10 +22,11 @@
 //! The right to serve is a lease: a status holds the times at which 4 and 5 end. So a process that was paused cannot
 //! serve from an old status, even before any of its tasks has run again.
 //!
-//! [`FailedRuns`] decides how the next run starts, after runs that ended in a panic of consensus.
+//! [`FailedRuns`] decides how the next run starts, after runs that ended in a panic of consensus. [`clock`] decides what time it is.
 
 #![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
+pub mod clock;
 mod event;
 mod halt;
 mod lifecycle;

@@ -7,15 +7,10 @@
 //! Validators show each other their steady clocks. A stamp moves by more than the block time only where a quorum's
 //! clocks agree, and otherwise the chain goes on by monotonic clocks.
 
-mod rules;
-mod steady;
-#[cfg(test)]
-mod tests;
 mod witness;
 
 use crate::{env::Env, life::Life, voting::Voting};
 use parking_lot::Mutex;
-use rules::{Clocks, Reading, Shown, Trouble};
 use std::{
     collections::BTreeMap,
     convert::Infallible,
@@ -26,10 +21,12 @@ use std::{
     },
     time::Duration,
 };
-use steady::{Dials, Steady};
 use stepwise_consensus::{Committee, Link};
 use stepwise_host::ClockMemory;
-use stepwise_lifecycle::Anchor;
+use stepwise_lifecycle::{
+    Anchor,
+    clock::{Clocks, Dials, Reading, Shown, Steady, Trouble},
+};
 use stepwise_producer::pace::Update;
 use stepwise_types::{Header, PublicKey, api::TimeGuess, faults, lag::stale_after};
 

@@ -1,11 +1,9 @@
 //! Leaves the time with a remote witness, and takes it back after a boot.
 
-use super::{
-    Clock, JUMP_MS,
-    steady::{Steady, offset_for},
-};
+use super::{Clock, JUMP_MS};
 use std::{convert::Infallible, future::pending, sync::atomic::Ordering::Relaxed, time::Duration};
 use stepwise_host::{ClockReply, WitnessClock};
+use stepwise_lifecycle::clock::{Steady, offset_for};
 
 /// How often the two machines' clocks are compared.
 const PERIOD: Duration = Duration::from_secs(10);

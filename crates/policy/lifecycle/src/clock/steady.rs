@@ -1,4 +1,4 @@
-//! The clock that a validator shows its peers, which setting its wall clock does not move. No I/O.
+//! The clock that a validator shows its peers, which setting its wall clock does not move.
 //!
 //! It runs with the time since the machine's boot, and drifts slowly towards the wall clock. So however many wall clocks
 //! are set, timestamps gain or lose at most 43 s a day. A machine that has booted has none, until it is told the time.
@@ -9,10 +9,13 @@ const SLEW_MS: u64 = 2000;
 /// A machine's clocks at one instant, in milliseconds.
 #[derive(Clone, Copy, Debug)]
 pub struct Dials {
+    /// Unix time, as the machine has it.
     pub wall: u64,
+    /// The time since its boot.
     pub since_boot: u64,
 }
 
+/// A clock that runs with the time since the boot.
 #[derive(Clone, Copy, Debug)]
 pub struct Steady {
     /// What it is ahead of the time since the boot.
@@ -22,6 +25,7 @@ pub struct Steady {
 }
 
 impl Steady {
+    /// One that is so far ahead of the time since the boot.
     pub fn with_offset(offset_ms: i64, dials: Dials) -> Self {
         Self { offset_ms, slewed_until: dials.since_boot }
     }

@@ -1,10 +1,10 @@
-//! Which stamp a leader gives its block, and when a voter accepts one. No clock, no I/O.
+//! Which stamp a leader gives its block, and when a voter accepts one.
 
+use crate::Anchor;
 use std::{
     collections::{BTreeMap, VecDeque},
     time::{Duration, UNIX_EPOCH},
 };
-use stepwise_lifecycle::Anchor;
 use stepwise_types::{PublicKey, api::TimeGuess, faults, quorum};
 
 /// A clock may be this far ahead of its peers', whose readings took time to come.
@@ -25,7 +25,9 @@ const PARENTS: usize = 16;
 /// A validator's steady clock, or its wall clock while it has none.
 #[derive(Clone, Copy, Debug)]
 pub struct Shown {
+    /// What it showed, and when.
     pub clock: Anchor,
+    /// Whether it is the steady one.
     pub is_steady: bool,
 }
 
@@ -57,6 +59,7 @@ pub struct Reading {
 }
 
 impl Clocks {
+    /// None has been heard yet.
     pub fn new(validators: usize, block_time: Duration) -> Self {
         Self { validators, block_time, peers: BTreeMap::new(), parents: VecDeque::new() }
     }
@@ -67,6 +70,7 @@ impl Clocks {
         self.peers.retain(|peer, _| validators.binary_search(peer).is_ok());
     }
 
+    /// Follows a change of the block time.
     pub fn set_block_time(&mut self, block_time: Duration) {
         self.block_time = block_time;
     }
@@ -81,6 +85,7 @@ impl Clocks {
         NOTICED_MS + self.period().as_millis() as u64
     }
 
+    /// Notes what a peer has shown.
     pub fn hear(&mut self, peer: PublicKey, clock: Shown) {
         self.peers.insert(peer, clock);
     }
@@ -247,18 +252,26 @@ impl Reading {
 /// What an operator should know about the clocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Trouble {
+    /// The wall clock is fast.
     #[error("this machine's clock is {} ahead of a quorum's", humantime::format_duration(*.0))]
     Ahead(Duration),
+    /// The wall clock is slow.
     #[error("this machine's clock is {} behind a quorum's", humantime::format_duration(*.0))]
     Behind(Duration),
+    /// The steady clocks differ.
     #[error("no quorum of clocks agrees: they are {} apart", humantime::format_duration(*.0))]
     Split(Duration),
+    /// The chain is early.
     #[error("the last block's stamp is {} ahead of a quorum's clocks", humantime::format_duration(*.0))]
     StampsAhead(Duration),
+    /// A block is held back.
     #[error("its vote on block {height} waits, since the stamp is {} {} its clock", humantime::format_duration(*.gap), .side)]
+    #[expect(missing_docs, reason = "the message explains them")]
     Waits { height: u64, gap: Duration, side: &'static str },
+    /// A follower differs from the chain.
     #[error("this machine's clock and the blocks' stamps are {} apart", humantime::format_duration(*.0))]
     Apart(Duration),
+    /// The validator has no steady clock.
     #[error(
         "this validator makes no block, since too few steady clocks outlasted the outage. Its wall clock says {}, and {} of {} \
          validators' clocks agree. Correct the wrong ones. If this one is right, run `stepwise node accept-clock`",

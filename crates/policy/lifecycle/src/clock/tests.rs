@@ -4,8 +4,8 @@ use super::{
     rules::{Clocks, Reading, Shown},
     steady::{Dials, Steady},
 };
+use crate::Anchor;
 use std::time::Duration;
-use stepwise_lifecycle::Anchor;
 use stepwise_types::{PublicKey, faults, quorum};
 
 const BLOCK_MS: u64 = 1000;
