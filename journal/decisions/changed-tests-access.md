@@ -12,4 +12,4 @@ A model that wrote none of the changes read those of every area. It judged four 
 | `test_rolling.py` | An untouched configuration, in both directions |
 | `sim/src/check/schedules.rs` | Fees moved to the bucket `owed`, which it does not compare |
 | The payday in `test_pool.py` | A call that comes late into a full pool |
-| The test of doubt in `witness/src/tests.rs` | The refusal of a real receipt |
+| The test of doubt in `witness/src/tests/` | The refusal of a real receipt |

@@ -55,7 +55,7 @@ A model that wrote none of these tests compared them with their earlier forms in
 | Test | Verdict |
 |---|---|
 | The absent validator's seal | As strict. The seed, the steps and the assertion are unchanged |
-| Homes left behind | **Weaker.** The old test had homes that knew of no earlier witness. The new one tells them of it, and erases the old marks before the old homes start, so its last assertion cannot fail for the old reason. Its two new assertions are sound. But a home that is made again from its keys can still fork as the old test showed, and no test records that now. The fingerprint test shows that two machines differ, not that a moved home names its witness. `crates/node/witness/src/tests.rs` has the check on a moved home |
+| Homes left behind | **Weaker.** The old test had homes that knew of no earlier witness. The new one tells them of it, and erases the old marks before the old homes start, so its last assertion cannot fail for the old reason. Its two new assertions are sound. But a home that is made again from its keys can still fork as the old test showed, and no test records that now. The fingerprint test shows that two machines differ, not that a moved home names its witness. `crates/node/witness/src/tests/` has the check on a moved home |
 | The step back to 0.6.0 | As strict for the case that it names, since the real 0.6.0 exits before it can vote. It is narrower than the old test, which covered unmarked votes from any source. Nothing now tests 0.6.0 on an emptied home or an old backup while the mark lives on |
 After that reading, the first test came back unchanged as `known_issue_old_homes_that_no_new_home_knows_of_seal_no_rival_block`.
 

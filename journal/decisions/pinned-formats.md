@@ -47,7 +47,7 @@ A release that changes an existing one says so in its upgrade steps.
 | The channels' numbers | `consensus/src/network/tests.rs` |
 | The roll call and its answers, a join (`stepwise-join-v1`), and a newcomer's inquiry | `consensus/src/roll_call/tests.rs` |
 | Since 0.8.0 the roll call has the tag 10 for a witness that is down, and no longer reads 0.6.0's tags 0 to 4 | The same |
-| An operator's word for one run of a validator, in `POST /v1/witness`, since 0.8.0 | `witness/src/tests.rs` |
+| An operator's word for one run of a validator, in `POST /v1/witness`, since 0.8.0 | `witness/src/tests/formats.rs` |
 | The 16-byte tag before each consensus message of a later term than the first. A moved validator's address has one too, on the roll call's channel | `consensus/src/network/terms.rs` |
 | Forwarded transactions and governance messages | `node/src/gossip/leaders.rs` |
 | The protocols that a binary has, on the governance link after four bytes `ff` | `node/src/protocols.rs` |
@@ -79,7 +79,7 @@ No test pins the channels' quotas, which are in `consensus/src/network/mod.rs`.
 | `peers`, `kept-blocks`, `recovery-basis`, `return-to-term` and `given-up-after`, in a home | Not marked | `cli/tests/devnet/roster.rs`, `consensus/tests/network/formats.rs` |
 | `moves`, in a home: a Borsh list of the validators' signed announcements of their addresses | `stepwise-address-v1`, in what each signs | `consensus/src/network/moves.rs` |
 | `trial`, in a home: a checksum, and in Borsh the place and findings of the node's latest trial. A damaged one is ignored | The checksum covers `stepwise-trial-v1` | `trial/tests/trial.rs` |
-| In a home, `witness.json`, which says where the mark was last kept, and `witness.key`. A file `birthmarks` in the consensus folder takes the place of 0.6.0's folder, which keeps that release from voting. The `served` and `joined-CHAIN` of earlier releases are ignored. Marks in memory and the bodies of `POST /v1/witness` are Borsh | Messages are signed under `stepwise-witness-v1` | `witness/src/tests.rs` |
+| In a home, `witness.json`, which says where the mark was last kept, and `witness.key`. A file `birthmarks` in the consensus folder takes the place of 0.6.0's folder, which keeps that release from voting. The `served` and `joined-CHAIN` of earlier releases are ignored. Marks in memory and the bodies of `POST /v1/witness` are Borsh | Messages are signed under `stepwise-witness-v1` | `witness/src/tests/formats.rs` |
 | The join numbers that a validator has stored, in the `-joins` folder of consensus | `v1-` in its name | `consensus/src/record.rs` |
 | A `--seen` file: the chain id, a space, and a checkpoint `HEIGHT-HASH-SEAL` | Not marked | `client/src/seen.rs` |
 | A recovery's draft and signed copies; the file of `correction prepare` | Not marked | `consensus/tests/network/recovery.json`, `client/src/correction.rs` |
@@ -95,7 +95,7 @@ No test pins the channels' quotas, which are in `consensus/src/network/mod.rs`.
 | `state/manifest.kept`, `history/reserved` and `history/awaited`, only in 0.8.0, and ignored since: the state before a migration that a node keeps for a follower, or waits for | That of the manifest, and otherwise not marked | None |
 | `shares`, in 0.8.0 only. It was a cache, and later releases ignore it | Not marked | None |
 | `trusted-time` and `claimed-height`, since 0.8.0: a number in 8 little-endian bytes. `shown-seal`: recoveries and a sealed header | Not marked | `sim/tests/nodes/clocks.rs`, and the outside test `test_witness.py` |
-| Since 0.8.0: the empty files in `wards/`, `number` in `witness.json`, and `run:` with the writer's name at the start of a mark's token | Not marked | `witness/src/tests.rs` |
+| Since 0.8.0: the empty files in `wards/`, `number` in `witness.json`, and `run:` with the writer's name at the start of a mark's token | Not marked | `witness/src/tests/formats.rs` |
 | `withdrawn.seen`, since 0.8.0, of which only the name counts | Not marked | The outside test `test_access.py` |
 | The rows of `export`, with those of members since 0.8.0. The lines of `snapshot balances`, whose last has `end` since 0.8.0 | Not marked | Released |
 | `devnet.json` | `format` | Released |

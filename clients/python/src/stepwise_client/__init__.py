@@ -5,8 +5,8 @@ from .answers import Account, FeedCall, FeedPage, Funds, Hold, Posting, Read, St
 from .client import Client
 from .credentials import Tls
 from .files import read_payments
-from .nodes import OtherHistory, Pruned, Refused, Unavailable
 from .outcomes import Expired, Failed, Outcome, Paid, Rejected, Succeeded, Unknown
+from .problems import OtherHistory, Pruned, Refused, Unavailable
 from .signing import Key, Transaction
 from .statements import Balances, Statement
 

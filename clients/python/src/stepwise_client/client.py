@@ -14,9 +14,10 @@ from .calls import digits
 from .checkpoints import NOTHING_SEEN
 from .credentials import Tls, TlsPool
 from .members import Members
-from .nodes import PROBLEM, STATUS, Behind, Nodes, Pruned, Reading, Refused, Request, Unavailable
+from .nodes import STATUS, Nodes, Reading, Request
 from .outcomes import Expired, Failed, Outcome, Paid, Rejected, Succeeded, Unknown
 from .paying import PayRun, read_paid
+from .problems import PROBLEM, Behind, Pruned, Refused, Unavailable
 from .signing import LIFETIME_BLOCKS, MAX_CALL_BYTES, Key, Transaction, public_key
 from .statements import Statements
 

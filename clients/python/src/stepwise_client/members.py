@@ -4,7 +4,8 @@ import time
 from collections.abc import Callable
 
 from .answers import Json
-from .nodes import PAUSE_SECONDS, PROBLEM, Nodes, Refused, Request
+from .nodes import PAUSE_SECONDS, Nodes, Request
+from .problems import PROBLEM, Refused
 from .signing import Key, public_key
 
 RESEND_SECONDS = 2.0

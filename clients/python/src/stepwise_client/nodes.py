@@ -3,7 +3,6 @@
 import copy
 import json
 import os
-import re
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -18,16 +17,19 @@ from .answers import Json, T
 from .checkpoints import REMEMBERED, SEEN_HEADER, Checkpoints, checkpoint_height
 from .credentials import split_login
 from .exchange import Reply, exchange, in_background
+from .problems import (
+    ABOUT_THE_REQUEST,
+    PROBLEM,
+    REST_SECONDS,
+    OtherHistory,
+    Pruned,
+    Refused,
+    Setback,
+    Unavailable,
+    problem_of,
+)
 from .seen import SeenHeight
 
-PROBLEM = "urn:stepwise:"
-# These concern one item, height or signer. They must not hold up other requests to the node.
-ABOUT_THE_REQUEST = {
-    PROBLEM + name
-    for name in ("parked", "converting", "building", "held", "not-yet", "not-found", "pool-full")
-}
-ABOUT_THE_NODE = {PROBLEM + name for name in ("wrong-host", "unauthorized", "other-history")}
-REST_SECONDS = 1.0
 # Nodes that are up to date differ by no more than this.
 CLOSE_BLOCKS = 2
 # A node is stuck once it has shown no new block for the longer of these.
@@ -48,50 +50,6 @@ BOTH_DECIDE = (
     " give trust_either=True (to the mirror, --trust-either): "
 )
 NO_TROUBLE = "it answered its last request"
-
-
-class Unavailable(Exception):
-    """No node answered in time. Try again: this says nothing about the item."""
-
-
-class OtherHistory(Unavailable):
-    """The deciding nodes lack the block that the cursor or the checkpoint names."""
-
-
-class Pruned(Exception):
-    """No node has the block any more."""
-
-
-class Refused(Exception):
-    """A node refused the request for good."""
-
-    def __init__(self, type: str, detail: str, call: int | None = None) -> None:
-        super().__init__(type, detail)
-        self.type, self.detail, self.call = type, detail, call
-
-    def __str__(self) -> str:
-        return f"{self.type}: {self.detail}"
-
-    @property
-    def kept_height(self) -> int | None:
-        """The last block that a recovery kept, if the feed has refused a cursor that read further."""
-        loss = re.search(r"a recovery gave up the blocks after (\d{1,19})", self.detail)
-        return int(loss[1]) if loss else None
-
-
-class _Setback(Exception):
-    """This node cannot answer now, but another may."""
-
-    def __init__(self, reason: str, type: str = "", rest: float = REST_SECONDS) -> None:
-        super().__init__(reason)
-        self.type, self.rest = type, rest
-
-
-class Behind(_Setback):
-    """Raised by a parser, for an answer that is older than one seen before."""
-
-    def __init__(self, reason: str) -> None:
-        super().__init__(reason, PROBLEM + "not-yet", rest=0.1)
 
 
 @dataclass(frozen=True)
@@ -260,7 +218,7 @@ class Nodes:
                 self.move_on(node)
                 unconfirmed[node] = f"too few nodes confirm its refusal, {refusal}"
                 del not_before[node]
-            except _Setback as setback:
+            except Setback as setback:
                 if queued is not None and setback.type == PROBLEM + "queued":
                     return queued
                 self._set_back(node, setback)
@@ -285,7 +243,7 @@ class Nodes:
         Where both of two nodes decide, an answer that `may_stand_alone` also counts for one that is out of service.
         """
         for _, answer in self._round(lambda _: request, parse, deadline, may_stand_alone):
-            if not isinstance(answer, _Setback):
+            if not isinstance(answer, Setback):
                 yield answer
 
     def read(self, request: Request, parse: Callable[[Json], Reading[T]], deadline: float) -> Reading[T]:
@@ -354,7 +312,7 @@ class Nodes:
                     if len(alike) >= max(self._must_refuse(answer), self._fewest_deciding):
                         raise answer
                     unconfirmed[node] = f"too few nodes confirm its refusal, {answer}"
-                elif not isinstance(answer, _Setback):
+                elif not isinstance(answer, Setback):
                     unconfirmed[node] = "too few nodes confirm its answer"
                     latest.append(answer)
                     if (node, answer) not in said:
@@ -386,7 +344,7 @@ class Nodes:
         parse: Callable[[Json], T],
         deadline: float,
         may_stand_alone: Callable[[T], bool],
-    ) -> Iterator[tuple[_Node, T | Refused | _Setback]]:
+    ) -> Iterator[tuple[_Node, T | Refused | Setback]]:
         answers: dict[_Node, T] = {}
         is_pruned = False
         for node in self._nodes:
@@ -399,7 +357,7 @@ class Nodes:
                     yield node, answer
                 except Refused as refusal:
                     yield node, refusal
-                except _Setback as setback:
+                except Setback as setback:
                     is_pruned |= setback.type == PROBLEM + "pruned"
                     self._set_back(node, setback)
                     yield node, setback
@@ -426,7 +384,7 @@ class Nodes:
         while time.monotonic() < deadline:
             try:
                 height, block_seconds, _ = self._ask_node(node, STATUS, _parse_tip, deadline)
-            except (Refused, _Setback):
+            except (Refused, Setback):
                 break
             if first not in (None, height):
                 return True
@@ -462,7 +420,7 @@ class Nodes:
         """Each node has its own list of withdrawn certificates, so one's word is not enough where there is another."""
         return max(self.witnesses, min(len(self._nodes), 2) if refusal.type == PROBLEM + "forbidden" else 1)
 
-    def _set_back(self, node: _Node, setback: _Setback) -> None:
+    def _set_back(self, node: _Node, setback: Setback) -> None:
         if setback.type not in ABOUT_THE_REQUEST | {PROBLEM + "pruned"}:
             node.rests_until = max(node.rests_until, time.monotonic() + setback.rest)
             node.chain_checked = False  # What comes back at this address may be another node.
@@ -484,11 +442,11 @@ class Nodes:
             for _ in range(PRUNED_TRIES - 1):
                 try:
                     return self._ask_node(node, request, parse, deadline)
-                except _Setback as setback:
+                except Setback as setback:
                     if setback.type != PROBLEM + "pruned":
                         raise
             return self._ask_node(node, request, parse, deadline)
-        except (Refused, _Setback) as failure:
+        except (Refused, Setback) as failure:
             trouble = str(failure)
             raise
         finally:
@@ -506,7 +464,7 @@ class Nodes:
                 self._confirm_chain(node, named, deadline)
             return parse(body)
         except (ValueError, LookupError, TypeError, AttributeError, OverflowError, RecursionError) as error:
-            raise _Setback(f"its answer is of no use: {error!r}") from error
+            raise Setback(f"its answer is of no use: {error!r}") from error
 
     def _confirm_chain(self, node: _Node, named: str | None, deadline: float) -> None:
         if named is None:  # A proxy may drop the header.
@@ -518,11 +476,11 @@ class Nodes:
         try:
             self._ask_node(node, STATUS, lambda _: None, deadline)
         except Refused as refusal:
-            raise _Setback(f"it has no status: {refusal}") from refusal
+            raise Setback(f"it has no status: {refusal}") from refusal
 
     def _compare_chain(self, node: _Node, chain_id: str) -> None:
         if chain_id != self._chain_id:
-            raise _Setback(f"it serves the chain {chain_id}")
+            raise Setback(f"it serves the chain {chain_id}")
         node.chain_checked = True
 
     def _leave_parent(self) -> None:
@@ -554,14 +512,14 @@ class Nodes:
         try:
             asked_with, answer = self._in_time(node, request.read, work, timeout)
         except urllib3.exceptions.HTTPError as error:
-            raise _Setback(str(error)) from error
+            raise Setback(str(error)) from error
         named = answer.headers.get("Stepwise-Chain")
         if named == self._chain_id and (given := answer.headers.get(SEEN_HEADER)):
             with self._lock:
                 self._checkpoints.note(node, asked_with, given)
         if answer.status in (200, 202, 204):
             return None if answer.status == 204 else json.loads(answer.data), named
-        problem = _problem(answer)
+        problem = problem_of(answer)
         # These are verdicts, which another chain's node must not give.
         if request != STATUS and (isinstance(problem, Refused) or problem.type == PROBLEM + "pruned"):
             self._confirm_chain(node, named, deadline)
@@ -586,24 +544,9 @@ class Nodes:
                 return reply.result(timeout)
             except TimeoutError:
                 node.overdue = read, reply
-        raise _Setback("its answer did not end in time")
+        raise Setback("its answer did not end in time")
 
 
 def _parse_tip(body: Json) -> tuple[int, float, bytes]:
     tag = bytes.fromhex(body["void"]["nonce_tag"])[:4] if body.get("void") else b""
     return int(body["height"]), max(int(body["block_time_ms"]), 1) / 1000, tag
-
-
-def _problem(answer: Reply) -> Refused | _Setback:
-    try:
-        body = json.loads(answer.data)
-        type, detail = str(body["type"]), str(body["detail"])
-    except (ValueError, LookupError, TypeError):
-        type, detail = "", "not a node's answer"
-    # A 404 can mean that the node is far behind, and a 408 that the way to it is slow.
-    is_about_node = answer.status >= 500 or answer.status in (404, 408, 410, 429) or type in ABOUT_THE_NODE
-    if type.startswith(PROBLEM) and not is_about_node:
-        return Refused(type, detail, body["call"] if isinstance(body.get("call"), int) else None)
-    retry_after = answer.headers.get("Retry-After", "")
-    rest = int(retry_after) if retry_after.isdecimal() else 0
-    return _Setback(f"{answer.status} {type}: {detail}", type, max(rest, REST_SECONDS))

@@ -15,8 +15,9 @@ from dataclasses import dataclass
 from urllib.parse import quote
 
 from .answers import Json
-from .nodes import PAUSE_SECONDS, PROBLEM, STATUS, Nodes, Refused, Request, Unavailable
+from .nodes import PAUSE_SECONDS, STATUS, Nodes, Request
 from .outcomes import Failed, Paid, Succeeded, Unknown
+from .problems import PROBLEM, Refused, Unavailable
 from .signing import LIFETIME_BLOCKS, MAX_CALL_BYTES, MAX_PAYMENT_ID_BYTES, Key, framed
 
 ENVELOPE_CALLS = 1024

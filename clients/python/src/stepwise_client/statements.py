@@ -6,7 +6,8 @@ from dataclasses import dataclass
 from datetime import date
 
 from .answers import FeedCall, Json, T
-from .nodes import PROBLEM, Behind, Nodes, Reading, Refused, Request
+from .nodes import Nodes, Reading, Request
+from .problems import PROBLEM, Behind, Refused
 from .signing import public_key
 
 PAGE_CALLS = 1000

@@ -1,19 +1,14 @@
 //! Wall clocks that are wrong, on few machines or on all, for a moment or for long.
 
-use futures::future::BoxFuture;
+mod forger;
+mod power_cuts;
+
 use serde_json::json;
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering},
-    },
-    time::Duration,
-};
-use stepwise_consensus::{Ancestors, App};
+use std::time::Duration;
 use stepwise_fixtures::ledger::code;
 use stepwise_sim::cluster::{BLOCK_TIME, Cluster, LastWitness, simulate, simulate_on};
 use stepwise_types::{
-    Block, Hash, Protocol, Seal,
+    Hash, Protocol,
     governance::{Action, Message, Upgrade},
 };
 
@@ -37,6 +32,14 @@ fn stamp(cluster: &Cluster, height: u64) -> i64 {
 /// How far the latest stamp is ahead of the true time.
 fn error_ms(cluster: &Cluster) -> i64 {
     stamp(cluster, height(cluster)) - cluster.host().now_ms() as i64
+}
+
+fn is_right(cluster: &Cluster) -> bool {
+    error_ms(cluster).abs() < 4 * BLOCK_MS
+}
+
+fn set_witnesses_old(cluster: &Cluster, nodes: &[usize]) {
+    nodes.iter().for_each(|&index| cluster.sites[index].remote_witness.as_ref().unwrap().set_old(true));
 }
 
 async fn resumes_within_five_block_times(cluster: &Cluster) {
@@ -507,219 +510,5 @@ fn a_quorum_that_boots_with_wrong_clocks_sets_nothing_off() {
         cluster.start_all(ALL).await;
         cluster.reach(first + 5, ALL).await;
         assert!(is_never_early(cluster, first));
-    });
-}
-
-fn is_right(cluster: &Cluster) -> bool {
-    error_ms(cluster).abs() < 4 * BLOCK_MS
-}
-
-fn set_witnesses_old(cluster: &Cluster, nodes: &[usize]) {
-    nodes.iter().for_each(|&index| cluster.sites[index].remote_witness.as_ref().unwrap().set_old(true));
-}
-
-/// Cuts every validator's power for so long, and gives them these errors of their wall clocks. It gives the last height.
-async fn cut_power(cluster: &mut Cluster, outage_ms: i64, errors: [i64; 4]) -> u64 {
-    let last = height(cluster);
-    cluster.crash_all(ALL).await;
-    cluster.pass(Duration::from_millis(outage_ms as u64)).await;
-    ALL.iter().for_each(|&index| set_clocks(cluster, &[index], errors[index]));
-    last
-}
-
-/// Demands twelve more blocks, each stamped after this call and before it is final. One may be from before the outage.
-async fn goes_on_with_right_stamps(cluster: &Cluster, last: u64, up: &[usize]) {
-    let start = cluster.host().now_ms() as i64;
-    for height in last + 2..=last + 13 {
-        cluster.reach(height, up).await;
-        let (stamp, now) = (stamp(cluster, height), cluster.host().now_ms() as i64);
-        assert!((start - BLOCK_MS..=now).contains(&stamp), "block {height} is {} ms off", stamp - now);
-    }
-    assert!(is_right(cluster), "{}", error_ms(cluster));
-}
-
-const OUTAGE: i64 = HOUR / 3;
-
-/// Clocks that are wrong alike, that stood still in the outage, and that all differ.
-const WRONG_CLOCKS: [[i64; 4]; 5] =
-    [[DECADE; 4], [-OUTAGE; 4], [60_000; 4], [-OUTAGE, 0, 0, 0], [-DECADE, HOUR, -HOUR, DECADE]];
-
-#[test]
-fn after_a_power_cut_with_remote_witnesses_every_stamp_is_right_whatever_all_wall_clocks_say() {
-    for errors in WRONG_CLOCKS {
-        for (up, has_new_disk) in [(ALL, false), (&[0, 1, 2], false), (ALL, true)] {
-            simulate(43, async |cluster| {
-                let last = cut_power(cluster, OUTAGE, errors).await;
-                if has_new_disk {
-                    cluster.wipe(1);
-                }
-                cluster.start_all(up).await;
-                goes_on_with_right_stamps(cluster, last, up).await;
-            });
-        }
-    }
-}
-
-#[test]
-fn more_than_f_witnesses_that_keep_the_time_are_enough() {
-    simulate(44, async |cluster| {
-        set_witnesses_old(cluster, &[0, 1]);
-        let last = cut_power(cluster, OUTAGE, [-OUTAGE; 4]).await;
-        cluster.start_all(ALL).await;
-        goes_on_with_right_stamps(cluster, last, ALL).await;
-    });
-}
-
-#[test]
-fn witnesses_that_keep_no_time_bring_the_chain_through_a_brief_power_cut() {
-    simulate(45, async |cluster| {
-        set_witnesses_old(cluster, ALL);
-        let last = cut_power(cluster, 60_000, [0, 0, 0, HOUR]).await;
-        cluster.start_all(ALL).await;
-        goes_on_with_right_stamps(cluster, last, ALL).await;
-    });
-}
-
-#[test]
-fn a_witness_keeps_the_time_that_operators_have_corrected() {
-    simulate(46, async |cluster| {
-        for offset_ms in [HOUR, 0] {
-            cluster.accept_clocks(ALL, offset_ms);
-            cluster.pass(3 * BLOCK_TIME).await;
-        }
-        let last = cut_power(cluster, 60_000, [HOUR; 4]).await;
-        cluster.start_all(ALL).await;
-        goes_on_with_right_stamps(cluster, last, ALL).await;
-    });
-}
-
-/// Cuts the power of the witnesses too, and starts the first three validators.
-async fn lose_marks_and_clocks(cluster: &mut Cluster, outage_ms: i64, errors: [i64; 4]) -> u64 {
-    let last = cut_power(cluster, outage_ms, errors).await;
-    ALL.iter().for_each(|&index| cluster.lose_mark(index));
-    cluster.start_all(&[0, 1, 2]).await;
-    last
-}
-
-async fn vouch(cluster: &Cluster, index: usize, outage_ms: Option<i64>) -> Result<(), String> {
-    let (console, outage) =
-        (cluster.console(&cluster.sites[index]), outage_ms.map(|it| Duration::from_millis(it as u64)));
-    console.vouch_after(outage, LastWitness::Gone).await.map(drop).map_err(|error| format!("{error:#}"))
-}
-
-#[test]
-fn vouching_fails_for_wrong_clocks_and_for_an_outage_that_nobody_has_confirmed() {
-    simulate(47, async |cluster| {
-        let last = lose_marks_and_clocks(cluster, OUTAGE, [HOUR; 4]).await;
-        for (errors, outage_ms, reason) in [
-            ([HOUR; 3], None, "--outage"),
-            ([HOUR; 3], Some(OUTAGE), "you do not confirm"),
-            ([-OUTAGE; 3], Some(OUTAGE), "you do not confirm"),
-            ([-HOUR; 3], Some(OUTAGE), "behind the last block"),
-            ([-OUTAGE, 0, 0], None, "only 1 of"),
-            ([0, HOUR, HOUR], Some(OUTAGE), "only 1 of"),
-            ([0; 3], None, "--outage"),
-        ] {
-            (0..3).for_each(|index| set_clocks(cluster, &[index], errors[index]));
-            cluster.pass(BLOCK_TIME).await;
-            let refusal = vouch(cluster, 0, outage_ms).await.unwrap_err();
-            assert!(refusal.contains(reason), "{errors:?} {outage_ms:?}: {refusal}");
-            assert!(!cluster.sites[0].has_mark());
-        }
-        for index in 0..3 {
-            vouch(cluster, index, Some(OUTAGE)).await.unwrap();
-        }
-        cluster.start(3).await;
-        goes_on_with_right_stamps(cluster, last, &[0, 1, 2]).await;
-    });
-}
-
-#[test]
-fn once_more_than_f_operators_have_confirmed_the_outage_slow_clocks_hold_no_stamp_back() {
-    simulate(48, async |cluster| {
-        let last = lose_marks_and_clocks(cluster, OUTAGE, [-OUTAGE, 0, 0, -OUTAGE]).await;
-        for (index, outage_ms) in [(1, Some(OUTAGE)), (2, Some(OUTAGE)), (0, None)] {
-            vouch(cluster, index, outage_ms).await.unwrap();
-        }
-        cluster.start(3).await;
-        goes_on_with_right_stamps(cluster, last, &[0, 1, 2]).await;
-    });
-}
-
-#[test]
-fn after_a_brief_outage_operators_vouch_one_by_one_with_no_word_on_the_time() {
-    simulate(49, async |cluster| {
-        let last = cut_power(cluster, 60_000, [0; 4]).await;
-        for &index in ALL {
-            cluster.lose_mark(index);
-            cluster.start(index).await;
-            vouch(cluster, index, None).await.unwrap();
-        }
-        goes_on_with_right_stamps(cluster, last, &[0, 1, 2]).await;
-    });
-}
-
-/// It stamps its blocks an hour ahead, and counts them. It votes to notarize every block, and to finalize none.
-struct Forger(Arc<dyn App>, Arc<AtomicU32>);
-
-impl App for Forger {
-    fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
-        Box::pin(async move {
-            let mut block = self.0.propose(ancestors, parent).await?;
-            block.header.time_ms += HOUR as u64;
-            self.1.fetch_add(1, Ordering::Relaxed);
-            Some(block)
-        })
-    }
-
-    fn verify(&self, _: Arc<Block>, _: Ancestors) -> BoxFuture<'_, bool> {
-        Box::pin(std::future::pending())
-    }
-
-    fn finalized(&self, block: Arc<Block>, seal: Option<Seal>) -> BoxFuture<'_, ()> {
-        self.0.finalized(block, seal)
-    }
-
-    fn entered(&self, view: u64) {
-        self.0.entered(view);
-    }
-}
-
-async fn start_forger(cluster: &mut Cluster) -> Arc<AtomicU32> {
-    let forged = Arc::<AtomicU32>::default();
-    let count = forged.clone();
-    cluster.kill(3).await;
-    cluster.sites[3].wrap = Some(Arc::new(move |_, app| Arc::new(Forger(app, count.clone()))));
-    cluster.start(3).await;
-    forged
-}
-
-/// Two have voted to finalize, and so cannot give up the view.
-#[test]
-fn a_validator_gives_in_to_a_notarized_stamp_that_the_chain_waits_for() {
-    simulate(28, async |cluster| {
-        start_forger(cluster).await;
-        cluster.reach(height(cluster) + 8, &[0, 1, 2]).await;
-        cluster.accept_clocks(&[1, 2], HOUR);
-        let first = height(cluster);
-        cluster.reach(first + 8, &[0, 1, 2]).await;
-        let now = cluster.host().now_ms() as i64;
-        assert!((first..first + 8).any(|height| stamp(cluster, height) > now), "no vote was split");
-    });
-}
-
-#[test]
-fn a_byzantine_leaders_stamp_does_not_become_final_though_its_view_outlasts_every_timeout() {
-    simulate(27, async |cluster| {
-        let forged = start_forger(cluster).await;
-        cluster.until("a forged stamp", || forged.load(Ordering::Relaxed) > 0).await;
-        cluster.pass(BLOCK_TIME / 4).await;
-        let first = height(cluster);
-        cluster.split(&[&[0, 1], &[2, 3]]);
-        cluster.pass(20 * BLOCK_TIME).await;
-        cluster.sim.heal();
-        cluster.reach(first + 5, &[0, 1, 2]).await;
-        let now = cluster.host().now_ms() as i64;
-        assert!((first..=height(cluster)).all(|height| stamp(cluster, height) <= now));
     });
 }
