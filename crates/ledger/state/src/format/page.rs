@@ -237,12 +237,6 @@ impl Batch {
         self.bytes.extend_from_slice(value);
     }
 
-    /// Appends to the last item's value.
-    #[inline]
-    pub fn extend_last(&mut self, value: &[u8]) {
-        self.bytes.extend_from_slice(value);
-    }
-
     /// Adds an item whose key and value each come in two parts, and gives its size.
     #[inline]
     pub fn push_parts(&mut self, key: [&[u8]; 2], value: [&[u8]; 2]) -> usize {

@@ -32,7 +32,7 @@ use std::{
 use stepwise_engine::{Applied, ApplyError, Runtimes, State};
 use stepwise_state::{Beside, DiskLock, Store, Tree};
 use stepwise_trust::Relation;
-use stepwise_types::{Block, Genesis, Header, Height, Seal, encode};
+use stepwise_types::{Block, Genesis, Header, Height, Protocol, Seal, encode};
 
 /// The sealed states that stay on offer to peers. With two, peers that are a block apart share one.
 const OFFERED_VERSIONS: usize = 2;
@@ -215,7 +215,7 @@ impl Data {
     }
 
     /// Packs later blocks, if the chain has reached a protocol under which nodes do.
-    fn pack_under(&self, protocol: stepwise_types::Protocol) {
+    fn pack_under(&self, protocol: Protocol) {
         if protocol.rules().is_ok_and(|rules| rules.formats.packs_blocks) {
             self.0.history.pack_from_now(&self.0.genesis);
         }
