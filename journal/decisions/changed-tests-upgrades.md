@@ -14,7 +14,7 @@ The fees of `marrow-jobs` now gather in the treasury's bucket `owed`, and not in
 | `vm/tests/check.rs`, the shipped modules | It counts 40 with `faulty/marrow-v2-mirrored`, and `marrow-jobs.wasm` must be named `marrow-jobs-2` | Each sum and name is still exact. `runtime build` refuses the old name, since the module declares changes from it |
 | `offline/src/correct/tests/unfinished.rs` | `snapshot balances` must refuse too | Only a refusal was added |
 | `known_issue_validators_object_to_a_return_that_changes_a_field` | It is an ordinary test, in the crate `trial`, where the fix is | It has the same chain, demands the field and the account, and has two sound controls |
-| `server/src/payments.rs`, the sample | A held call joins the refusals | The expected count is the same |
+| `server/src/reports/payments.rs`, the sample | A held call joins the refusals | The expected count is the same |
 | The expected failures of K94 and K101 | They are ordinary tests | Their steps and assertions are the same. The second also demands that the difference is shown |
 | `test_a_node_whose_old_block_is_new_by_this_clock_gives_no_verdict` | Its stand-in refuses `/v1/tip` as a node that is cut off does, and not as one of 0.6.0 | It has the same forged time and the same exit code. The commands no longer wait for a node of 0.6.0 |
 | `test_a_motions_deadline_leaves_the_notice_period` | It also reads the command's deadline | Only an assertion was added |

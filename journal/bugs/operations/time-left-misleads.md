@@ -15,6 +15,6 @@ range, and `load` now asks a node.
 | Count a job's items as it goes | The counters are in the header, and a job that fails must give them back |
 | **Project from items and from bytes, and give both** | Chosen. For any cost that is linear in the two, the truth lies between them |
 
-**Tests.** `the_backlog_falls_evenly_through_a_job_whether_or_not_it_is_in_demand`, and those in `server/src/time_left.rs`.
+**Tests.** `the_backlog_falls_evenly_through_a_job_whether_or_not_it_is_in_demand`, and those in `server/src/reports/time_left.rs`.
 
 The outside script, unchanged, found no projection off by three times: none in 125 blocks of a fold, and none in 346 of a sweep with large entries.

@@ -1,10 +1,10 @@
 //! The HTTP API of a node.
 //!
 //! A request comes in at a `listener`, and passes the `gate`, where `access` decides who may use which route. A handler in
-//! `routes` then asks the node. Ledger state is read only through `Node::serving`. At each stage, `limits` bounds what it takes.
+//! `routes` then asks the node, or its `reports`. Ledger state is read only through `Node::serving`. At each stage, `limits`
+//! bounds what it takes.
 
 mod access;
-mod briefing;
 mod checkpoints;
 mod earlier;
 mod extract;
@@ -13,22 +13,13 @@ mod hosts;
 mod indexing;
 mod limits;
 mod listener;
-mod metrics;
-mod notices;
 mod openapi;
-mod overview;
 mod owners;
-mod pace;
 mod pauses;
-mod payments;
-mod recent;
 mod refusal;
+mod reports;
 mod routes;
-mod time_left;
 mod unparsed;
-mod validators;
-mod views;
-mod voters;
 mod witness;
 
 pub use access::{AccessLog, Tls};
@@ -38,10 +29,13 @@ use access::{Door, Sent, Token};
 use hosts::Hosts;
 use limits::Limits;
 use listener::Site;
-use metrics::Metrics;
-use payments::Payments;
-use recent::Recent;
 use refusal::Refusal;
+use reports::{
+    briefing,
+    metrics::Metrics,
+    payments::{self, Payments},
+    recent::{self, Recent},
+};
 use std::{io, num::NonZeroU32, path::PathBuf, sync::Arc};
 use stepwise_engine::State;
 use stepwise_node::Node;

@@ -7,7 +7,7 @@ use crate::{
     checkpoints,
     extract::{self, Parameters, Segment, Waiting},
     refusal::Refusal,
-    views,
+    reports::views,
 };
 use axum::{
     Extension, Json,

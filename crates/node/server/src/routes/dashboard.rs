@@ -2,11 +2,13 @@
 
 use super::{Shared, governance::with_decisions};
 use crate::{
-    briefing::{Briefing, SchemaDifference},
     extract,
     refusal::Refusal,
-    validators::{Validators, table},
-    views,
+    reports::{
+        briefing::{Briefing, SchemaDifference},
+        validators::{Validators, table},
+        views,
+    },
 };
 use axum::{
     Json, Router,

@@ -4,7 +4,7 @@ use super::Shared;
 use crate::{
     extract::{self, MinHeight, Parameters, Segment},
     refusal::Refusal,
-    views,
+    reports::views,
 };
 use axum::{
     Json,

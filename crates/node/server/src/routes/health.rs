@@ -5,9 +5,8 @@ use crate::{
     access::{Viewer, public_status},
     earlier::At,
     extract::{self, MinHeight, Parameters},
-    metrics::CONTENT_TYPE,
-    overview,
     refusal::Refusal,
+    reports::{metrics::CONTENT_TYPE, overview},
 };
 use axum::{Extension, Json, extract::State, http::header, response::IntoResponse};
 use bytes::Bytes;

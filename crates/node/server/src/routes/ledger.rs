@@ -8,7 +8,7 @@ use crate::{
     extract::{self, MinHeight, NEXT_BLOCK_WAIT, Parameters, Segment, Wait, Waiting},
     openapi::Query,
     refusal::Refusal,
-    views,
+    reports::views,
 };
 use axum::{Extension, Json, extract::State, http::StatusCode};
 use bytes::Bytes;

@@ -2,8 +2,10 @@
 
 use crate::{
     App,
-    time_left::{Pace, Sample},
-    views,
+    reports::{
+        time_left::{Pace, Sample},
+        views,
+    },
 };
 use parking_lot::Mutex;
 use std::collections::VecDeque;

@@ -1,6 +1,9 @@
 //! A row for each validator, from what this node has heard anyway. It asks nobody.
 
-use crate::{App, pace, views, voters::Absent};
+use crate::{
+    App,
+    reports::{pace, views, voters::Absent},
+};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use stepwise_engine::{Reports, Scheduled, State};

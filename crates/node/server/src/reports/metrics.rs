@@ -1,7 +1,7 @@
 //! Prometheus metrics. Gauges are read afresh at each scrape, so a node that does not serve shows none
 //! of the chain's.
 
-use crate::notices::KINDS;
+use crate::reports::notices::KINDS;
 use prometheus_client::{
     encoding::{EncodeLabelSet, text},
     metrics::{

@@ -2,9 +2,11 @@
 
 use crate::{
     App,
-    notices::notices,
-    views::{self, named},
-    voters::{self, Absent},
+    reports::{
+        notices::notices,
+        views::{self, named},
+        voters::{self, Absent},
+    },
 };
 use std::cmp::Reverse;
 use stepwise_engine::{OpenMotion, State};

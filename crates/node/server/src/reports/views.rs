@@ -1,6 +1,6 @@
 //! The node's and the engine's values as the API's bodies.
 
-use crate::{App, voters::Absent};
+use crate::{App, reports::voters::Absent};
 use std::time::Duration;
 use stepwise_engine::{Cursor, Ended, Ending, Pause, Pending, Reports, Scheduled, State};
 use stepwise_node::{TransactionStatus, Work};
@@ -38,9 +38,9 @@ pub fn migration(app: &App, state: &State) -> api::Migration {
     let time_left = projection
         .as_ref()
         .and_then(|it| it.time_left)
-        .filter(|_| !crate::voters::is_late(app, &app.node.health()));
+        .filter(|_| !crate::reports::voters::is_late(app, &app.node.health()));
     let mut staged = if migration.is_open() { app.node.staging().staged } else { Vec::new() };
-    let limit = crate::pace::of(app, migration);
+    let limit = crate::reports::pace::of(app, migration);
     let held_by = limit.as_ref().and_then(|it| it.validator);
     staged.sort_by_key(|&(identity, steps)| (steps, identity));
     let named =

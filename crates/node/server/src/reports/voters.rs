@@ -1,6 +1,6 @@
 //! Who votes, and whether this node may stop. Every surface takes both from here.
 
-use crate::{App, views::named};
+use crate::{App, reports::views::named};
 use std::{collections::BTreeSet, time::Duration};
 use stepwise_node::{Health, Staying, Unavailable};
 use stepwise_types::{
