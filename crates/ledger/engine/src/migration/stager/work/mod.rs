@@ -1,0 +1,194 @@
+//! The stager's own side: what it holds between pieces, and what the next one is for.
+
+mod piece;
+
+use super::{
+    Shelf, Worked,
+    count::Counting,
+    early::{Room, Tried},
+    job::{Lead, Turns},
+    stretch::{Converted, GROUPS_PER_STEP_OF_CHUNK},
+    table::Table,
+};
+use crate::{
+    Fault, Migration, State,
+    item::account_key,
+    migration::unit::{Unit, Units},
+    records,
+};
+use piece::{Piece, giants};
+use std::{collections::BTreeMap, sync::Arc};
+use stepwise_state::{Base, Range, Spool, Store, Tree};
+use stepwise_types::{Height, Phase};
+
+/// It leaves this much of the device to the commits.
+pub(super) const RESERVE_BYTES: u64 = 512 << 20;
+
+pub(super) struct Work {
+    store: Store,
+    spool: Spool,
+    /// With what is not synced yet.
+    pub table: Table,
+    /// Whether the next steps go first, since a block waits for them or they are owed.
+    pub is_awaited: bool,
+    /// As in [`super::Stager::set_owed`].
+    pub owed: u32,
+    /// As in [`super::Stager::set_piece_steps`].
+    pub piece_steps: u32,
+    /// As in [`super::Stager::set_awaited`].
+    pub block_waits: bool,
+    /// As in [`super::Stager::follow_trial`].
+    pub tried: Option<Arc<Vec<Tried>>>,
+    is_published: bool,
+    /// Whether it saves its table, and the most that it keeps before H.
+    pub keeping: Option<Option<u64>>,
+    /// The weight of the work since the last save, unless nothing has changed. And what that save wrote.
+    unsaved: Option<u64>,
+    index_bytes: u64,
+    /// The height of the state that it works on, and its ledger.
+    base: Option<(Height, Base)>,
+    /// The range of the last stretch, and the weight that would have made a piece of it.
+    piece_weight: Option<(Range, u64)>,
+    /// What follows the last stretch. It outlives one commit, since a stretch may have an earlier base.
+    following: Option<Converted>,
+    /// The keys of the giants that the base has yet to convert.
+    giants: Vec<Vec<u8>>,
+    /// For a job, the base with its staged turns.
+    shadows: BTreeMap<Vec<u8>, Tree>,
+    lead: Lead,
+    /// The base with the staged steps of the merge.
+    merged: Option<Tree>,
+    counting: Option<Counting>,
+}
+
+impl Work {
+    pub fn new(store: &Store, table: Table) -> Result<Self, Fault> {
+        Ok(Self {
+            store: store.clone(),
+            spool: store.spool()?,
+            table,
+            is_awaited: false,
+            owed: 0,
+            piece_steps: u32::MAX,
+            block_waits: false,
+            tried: None,
+            is_published: false,
+            keeping: None,
+            unsaved: Some(0),
+            index_bytes: 0,
+            base: None,
+            piece_weight: None,
+            following: None,
+            giants: Vec::new(),
+            shadows: BTreeMap::new(),
+            lead: Lead::default(),
+            merged: None,
+            counting: None,
+        })
+    }
+
+    pub fn piece(
+        &mut self,
+        state: &State,
+        migration: &Migration,
+        units: Units<'_>,
+        shelf: &Shelf,
+    ) -> Result<Worked, Fault> {
+        self.spool.check()?;
+        self.table.seal().check()?;
+        let (left, is_new) =
+            (state.blocks_before(migration), self.base.as_ref().is_none_or(|it| it.0 < state.height()));
+        if is_new {
+            let Some(base) = self.store.base(state.tree()) else { return Ok(Worked::Idle) };
+            let has_giants =
+                units.unit() == Unit::Account && migration.progress.phase == Phase::Migrating && left == 0;
+            self.giants = if has_giants { giants(state, base.tree(), migration)? } else { Vec::new() };
+            self.forget_passed(state, migration)?;
+            self.following.take_if(|it| it.base.0 + 1 < state.height());
+            self.base = Some((state.height(), base));
+        }
+        let Some((height, held)) = self.base.clone().filter(|(height, _)| *height == state.height()) else {
+            return Ok(Worked::Idle);
+        };
+        let room = (left > 0)
+            .then(|| Room::of(&self.table, &self.store, state, self.keeping.flatten()))
+            .transpose()?;
+        self.shed(room.as_ref().filter(|_| is_new).map_or(0, Room::excess));
+        let due = self.table.due(height, if room.as_ref().is_some_and(Room::is_pressed) { 0 } else { left });
+        let group_weight =
+            if self.keeping.is_some() { units.step_weight / GROUPS_PER_STEP_OF_CHUNK } else { 0 };
+        let base = held.tree().clone();
+        let mut piece =
+            Piece { work: self, units, height, held, base, shelf, group_weight, weight: 0, bytes: 0 };
+        let is_levelling = match due.is_empty() {
+            false if left == 0 && piece.owes_steps(state, migration)? => false,
+            false => piece.level(state.tree(), &due, left).map(|()| true)?,
+            true => piece.level_count(migration, left)?,
+        };
+        let is_idle = match room {
+            _ if is_levelling => false,
+            Some(room) => piece.stage_early(migration, &room)?,
+            None => piece.stage(state, migration)?,
+        };
+        if is_idle {
+            piece.flush().and_then(|()| piece.save())?;
+            // An earlier base would keep removed files on the disk for as long as the stager rests.
+            piece.work.following.take_if(|it| it.base.0 < height);
+        }
+        Ok(if is_idle {
+            Worked::Idle
+        } else {
+            Worked::Piece { weight: piece.weight, bytes: piece.bytes, is_levelling }
+        })
+    }
+
+    /// Drops what blocks have passed, and all stretches while the sweep stands still.
+    fn forget_passed(&mut self, state: &State, migration: &Migration) -> Result<(), Fault> {
+        let position = migration.cursor.position().filter(|_| migration.progress.phase == Phase::Migrating);
+        let passed =
+            position.map_or(self.table.stretches.len(), |(range, key)| self.table.passed(range, key));
+        let (mut stretches, begun) = (self.table.stretches[passed..].to_vec(), self.table.jobs.len());
+        if let Some((first, (range, key))) = stretches.first_mut().zip(position)
+            && (first.range, first.from()) < (range, key)
+        {
+            *first = Arc::new(first.part(first.group_of(key)..first.groups.len()));
+        }
+        let open = migration.jobs.all().iter().map(|job| account_key(&job.account).0.to_vec());
+        let coming = stretches.iter().flat_map(|stretch| &stretch.left).map(|left| left.key.clone());
+        self.table.retries.retain(|key, _| migration.retry.as_ref().is_some_and(|from| key >= from));
+        let coming = coming.chain(self.table.retries.keys().cloned());
+        let mut jobs = BTreeMap::new();
+        for (key, turns) in
+            open.chain(coming).chain(self.giants.clone()).filter_map(|key| self.table.jobs.remove_entry(&key))
+        {
+            let turns = Turns(turns.from(&records::bookmark(state.tree(), &key)?).to_vec());
+            jobs.insert(key, turns);
+        }
+        if passed > 0 || jobs.len() < begun {
+            self.note_change(0);
+        }
+        (self.table.stretches, self.table.jobs, self.is_published) = (stretches, jobs, false);
+        self.table.merges = migration
+            .merging(state.params().step_weight)
+            .map_or(&[][..], |filing| self.table.merges_from(filing))
+            .to_vec();
+        self.merged = None;
+        self.shadows.clear();
+        self.lead = Lead::default();
+        Ok(())
+    }
+
+    /// Drops the last stretches, until they have taken so many bytes.
+    fn shed(&mut self, mut excess: u64) {
+        while excess > 0
+            && let Some(last) = self.table.stretches.pop()
+        {
+            excess = excess.saturating_sub(last.bytes);
+            self.note_change(0);
+        }
+    }
+
+    fn note_change(&mut self, weight: u64) {
+        (self.is_published, self.unsaved) = (false, Some(self.unsaved.unwrap_or(0) + weight));
+    }
+}
