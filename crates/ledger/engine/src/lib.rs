@@ -55,7 +55,7 @@ pub use migration::fold::{Folded, Job, Jobs, MAX_DEMANDED, PartialFold, Unfolded
 pub use migration::inverse::{Inverse, Reverted, Reverter};
 pub use migration::owner_check::{Owner, Ownership};
 pub use migration::room::room_to_migrate;
-pub use migration::stager::{Staged, Stager, Tried, Worked};
+pub use migration::stager::{CacheRoom, Staged, Stager, Tried, Worked};
 pub use migration::trial::misreading;
 pub use migration::unit::{LIGHT_WEIGHT, RUN_ITEMS, Unit};
 pub use migration::way_back::WayBack;

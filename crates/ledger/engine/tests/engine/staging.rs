@@ -1,5 +1,6 @@
 //! Staged work is a cache: any of it, none, or a damaged one gives the same header.
 
+mod cached;
 mod early;
 mod saved;
 

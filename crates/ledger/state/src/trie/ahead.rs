@@ -1,20 +1,56 @@
-//! Bringing records into the kernel's cache before a block needs them.
+//! Bringing records into the kernel's cache before they are needed, and taking them out of it.
 
 use std::sync::Arc;
 
 use super::{
     Trie,
     link::{Heat, Link, Stored},
+    walk::Walk,
 };
 use crate::{
-    MAX_KEY_BYTES, Range, Result, Tree,
-    store::{files::Files, record::Location},
+    MAX_KEY_BYTES, Range, Result, Spans, Tree,
+    store::{files::Files, record::Location, segment::RUN_BYTES},
 };
 
 /// Records with no more than this between them are read together.
 const GAP_BYTES: u32 = 4 << 10;
 
+/// A cloud disk reads about this much in a row in the time of one random read.
+const RANDOM_READ_BYTES: u64 = 40 << 10;
+
+/// Fewer random reads than this are not worth avoiding.
+const FEW_READS: usize = 32;
+
+/// The kernel starts on no more than this for one hint, unless it is set to read further ahead. Shorter runs are left alone.
+const HINT_BYTES: u32 = 128 << 10;
+
 impl Tree {
+    /// Says that `count` pages are about to be read among these keys, which have about so many `bytes`. If the device would be
+    /// quicker to read all in order, it starts on that.
+    pub fn expect_reads(&self, range: Range, (keys, bytes): (&Spans, u64), count: usize) -> Result<()> {
+        if count < FEW_READS || bytes > count as u64 * RANDOM_READ_BYTES {
+            return Ok(());
+        }
+        let pieces = self.trie(range).cut(self.top(range).as_slice(), keys, true)?;
+        for (run, files) in self.trie(range).long_runs(&pieces)? {
+            let (file, end) = (files.file(run)?, run.offset + run.size);
+            for offset in (run.offset..end).step_by(HINT_BYTES as usize) {
+                file.start_reading(offset.into(), HINT_BYTES.min(end - offset).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Says that the pages of a range will not be read soon. Those that the device has yet to take stay in the cache.
+    pub fn uncache(&self, range: Range) -> Result<()> {
+        for (run, files) in self.trie(range).long_runs(self.top(range).as_slice())? {
+            // The kernel frees only whole pieces, which may have begun earlier.
+            let start = run.offset - run.offset % RUN_BYTES;
+            files.file(run)?.uncache(start.into(), (run.offset + run.size - start).into());
+        }
+        Ok(())
+    }
+
     /// Reads the records that have or would have the entries under each prefix, unless those take over `most_bytes`. The device gets
     /// a whole level of the trie at once. Gives how many reads had to wait for it.
     pub fn read_ahead(&self, prefixes: &[impl AsRef<[u8]>], most_bytes: u64) -> Result<u64> {
@@ -45,6 +81,20 @@ impl Tree {
 }
 
 impl Trie {
+    /// Where many of the pages under `links` lie close together on disk. It reads branches and no page.
+    fn long_runs(self, links: &[Link]) -> Result<Vec<(Location, Arc<Files>)>> {
+        let leaves = Walk::over(self, links).leaves()?;
+        let mut pages = Vec::from_iter(leaves.iter().filter_map(Link::borrow_stored));
+        pages.sort_by_key(|page| page.address.location.id());
+        let runs = pages.chunk_by(|a, b| {
+            a.address.location.is_shortly_before(b.address.location, RANDOM_READ_BYTES as u32)
+        });
+        let runs = runs.map(|run| {
+            (run[0].address.location.through(run[run.len() - 1].address.location), run[0].files.clone())
+        });
+        Ok(runs.filter(|(run, _)| run.size >= HINT_BYTES).collect())
+    }
+
     /// The children of the branches among `links` that may have keys which start with `prefix`.
     fn children_under(self, links: &[Link], prefix: &[u8]) -> Result<Vec<Link>> {
         let (mut highest, mut children) = (prefix.to_vec(), Vec::new());

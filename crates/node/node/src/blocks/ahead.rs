@@ -27,8 +27,8 @@ const ROUND_CALLS: std::ops::RangeInclusive<usize> = 256..=4096;
 /// The pool is asked again after so many rounds, since older calls may have reached it.
 const ROUNDS_PER_OFFER: usize = 5;
 
-/// At its slot a leader starts no further round once so many reads have waited.
-const LAST_WAITS: u64 = 128;
+/// At its slot a leader starts no further round after this part of the budget.
+const LAST_PART: u32 = 4;
 
 /// The device gets the reads for so many accounts at once.
 const AT_ONCE: usize = 512;
@@ -78,8 +78,6 @@ pub struct Reader {
 #[derive(Default)]
 pub struct Read {
     calls: HashSet<(PublicKey, Nonce)>,
-    /// Whether its last round needed the disk, and did not reach the end of the calls.
-    is_behind: bool,
 }
 
 impl Read {
@@ -127,7 +125,7 @@ impl Reader {
             for _ in 0..ROUNDS_PER_OFFER {
                 let (start, round) =
                     (self.env.host.elapsed(), Vec::from_iter(unread.drain(..size.min(unread.len()))));
-                read.is_behind = self.round(parent, round, read).await > 0 && !unread.is_empty();
+                self.round(parent, round, read).await;
                 let took = self.env.host.elapsed() - start;
                 size = if took < tick {
                     size * 2
@@ -146,29 +144,28 @@ impl Reader {
         }
     }
 
-    /// Keeps those of a block's calls that were read for. If the disk has kept up, it first goes on for a moment: some
-    /// calls have just come, or the leader has had no time at all.
+    /// Keeps those of a block's calls that were read for. It first goes on for a moment: some calls have just come, or the
+    /// leader has had no time at all.
     pub async fn keep_read(&self, parent: &State, mut read: Read, offered: &mut Vec<Transaction>) {
-        let mut unread =
-            VecDeque::from_iter(offered.iter().filter(|it| !read.is_behind && !read.has(it)).cloned());
-        let (mut size, mut waited) = (*ROUND_CALLS.start(), 0);
-        while !unread.is_empty() && waited < LAST_WAITS {
-            waited += self.round(parent, unread.drain(..size.min(unread.len())).collect(), &mut read).await;
-            size *= 2;
+        let mut unread = VecDeque::from_iter(offered.iter().filter(|it| !read.has(it)).cloned());
+        let (mut size, end) =
+            (*ROUND_CALLS.start(), self.env.host.elapsed() + parent.params().budget() / LAST_PART);
+        while !unread.is_empty() && self.env.host.elapsed() < end {
+            self.round(parent, unread.drain(..size.min(unread.len())).collect(), &mut read).await;
+            size = (size * 2).min(*ROUND_CALLS.end());
         }
         let count = offered.len();
         offered.retain(|it| read.has(it));
-        if let Some(validator) = self.env.identity.filter(|_| read.is_behind) {
+        if let Some(validator) = self.env.identity.filter(|_| !unread.is_empty()) {
             let left = Said::Left((count - offered.len()) as u32);
             self.take(validator, left.clone());
             drop(self.said.send(left));
         }
     }
 
-    /// Gives how many reads waited for the disk.
-    async fn round(&self, parent: &State, calls: Vec<Transaction>, read: &mut Read) -> u64 {
+    async fn round(&self, parent: &State, calls: Vec<Transaction>, read: &mut Read) {
         if calls.is_empty() {
-            return 0;
+            return;
         }
         let names = Vec::from_iter(calls.iter().map(|it| (it.signer, it.nonce)));
         let find = move |parent: &State| {
@@ -177,18 +174,15 @@ impl Reader {
         };
         let wanted = self.env.blocking(parent, find).await;
         drop((!wanted.is_empty()).then(|| self.said.send(Said::Wanted(wanted.clone()))));
-        let waited = self.read(parent, wanted).await;
+        self.read(parent, wanted).await;
         read.calls.extend(names);
-        waited
     }
 
     /// These reads go after a block's, and before the stager's.
-    async fn read(&self, state: &State, wanted: Vec<Vec<u8>>) -> u64 {
+    async fn read(&self, state: &State, wanted: Vec<Vec<u8>>) {
         let jobs = self.jobs.clone();
-        self.env
-            .blocking(state, move |state| jobs.before_staging(|| state.read_ahead(&wanted)))
-            .await
-            .unwrap_or(0)
+        let _ =
+            self.env.blocking(state, move |state| jobs.before_staging(|| state.read_ahead(&wanted))).await;
     }
 
     /// Sends what this validator says as a leader, and reads what other leaders want.
@@ -212,7 +206,7 @@ impl Reader {
                 Vec::from_iter(all.drain(..count))
             };
             match self.heads.get().filter(|_| !wanted.is_empty()) {
-                Some(head) => _ = self.read(&head.state, wanted).await,
+                Some(head) => self.read(&head.state, wanted).await,
                 None => self.has_heard.notified().await,
             }
         }

@@ -6,7 +6,7 @@
 
 use super::{
     jobs::Jobs,
-    shares::{SPARE_BYTES, Shares},
+    shares::{SPARE_BYTES, Shares, rank},
 };
 use crate::{
     chain::Chain,
@@ -134,20 +134,28 @@ impl Warmth {
         tracing::info!(took_ms, read_bytes = kept.read_bytes, "warmed the caches");
     }
 
-    /// Shares out the memory, and fills some of it: with files first, and then with tiles if it `loads_tiles`. Says whether
-    /// more may be left to do. A fault is for the block that needs those bytes.
-    async fn round(&self, kept: &mut Kept, loads_tiles: bool) -> bool {
+    /// Shares out the memory, and fills some of it: with files first, and then with tiles. Unless it `has_time`, it reads no file
+    /// that ranks behind the ledger's own. Says whether more may be left to do. A fault is for the block that needs those bytes.
+    async fn round(&self, kept: &mut Kept, has_time: bool) -> bool {
         let Some(store) = self.store().filter(|store| store.disk_bytes() >= PIECE_BYTES) else {
             return false;
         };
         let live_bytes = store.live_bytes();
         let look =
             move || Some((store.needed_files().ok()?, store.header_memory_bytes(), available_memory_bytes()));
-        let Some((files, tile_bytes, available)) = self.in_a_pause(look).await else { return false };
+        let Some((mut files, tile_bytes, available)) = self.in_a_pause(look).await else { return false };
+        let stager = self.jobs.producer(|producer| producer.stager());
+        let folds = stager.as_ref().is_some_and(|it| it.has_fold());
+        files.sort_by_key(|it| rank(it.need, folds));
         let sizes = Vec::from_iter(files.iter().map(|it| (it.need, it.bytes)));
-        let shares = Shares::of(available.unwrap_or(u64::MAX / 2), tile_bytes, &sizes, live_bytes);
+        let mut shares = Shares::of(available.unwrap_or(u64::MAX / 2), tile_bytes, &sizes, live_bytes, folds);
+        stager.inspect(|it| it.set_cache_room(shares.staged));
+        if !has_time {
+            let first = files.partition_point(|it| rank(it.need, folds) <= rank(Need::Entries, folds));
+            shares.read_files = shares.read_files.min(first);
+        }
         self.give_way(kept, &shares).await;
-        self.cache_files(kept, &files, &shares).await || loads_tiles && self.load_tiles(kept, &shares).await
+        self.cache_files(kept, &files, &shares).await || has_time && self.load_tiles(kept, &shares).await
     }
 
     /// Takes from the heap what the files need.
@@ -172,7 +180,8 @@ impl Warmth {
             let mut done = before.remove(&it.number).unwrap_or(0);
             if index >= shares.fitting_files && done > 0 {
                 // The kernel would rather drop what was cached earlier.
-                unwanted.extend((it.need == Need::StagedEntries).then(|| it.clone()));
+                let is_staged = matches!(it.need, Need::StagedHeaders | Need::StagedEntries);
+                unwanted.extend(is_staged.then(|| it.clone()));
                 continue;
             }
             while index < shares.read_files && done < it.bytes && pieces.len() < ROUND_PIECES {

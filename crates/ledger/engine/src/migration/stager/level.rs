@@ -17,6 +17,9 @@ use stepwise_types::{Hash, Height};
 /// about four conversions, and no block more than the changes of one or two.
 const LAG_PART: u64 = 2;
 
+/// A [cold](super::cached) stretch may lag by so many blocks, which is longer than most sweeps of staged work take.
+const COLD_LAG: u64 = 32;
+
 /// A block brings stretches level itself until it has corrected so many units. Each may cost it two reads of the disk.
 const LEVELLED_IN_BLOCK: usize = 256;
 
@@ -65,10 +68,17 @@ impl Table {
     /// that have waited longest come first, or else those that the next block needs.
     pub(super) fn due(&self, height: Height, left: u64) -> Vec<usize> {
         let lag = |index: &usize| self.stretches[*index].level_at.abs_diff(height);
-        let is_due = |index: &usize| lag(index) >= left.div_ceil(LAG_PART).max(1);
+        let cold = self.cold();
+        let least = |index: &usize| if cold.contains(index) { COLD_LAG } else { 1 };
+        let is_due = |index: &usize| lag(index) >= left.div_ceil(LAG_PART).max(least(index));
         let mut due = Vec::from_iter((0..self.stretches.len()).filter(is_due));
         due.sort_by_key(|index| std::cmp::Reverse(lag(index).min(left)));
         due
+    }
+
+    /// All that are not level with it. Their bases keep removed files on the disk.
+    pub(super) fn stale(&self, height: Height) -> Vec<usize> {
+        (0..self.stretches.len()).filter(|index| self.stretches[*index].level_at != height).collect()
     }
 
     /// Whether less has been brought level at that height than must be in each block, for all to be level at H.
@@ -122,8 +132,12 @@ impl Stretch {
         if changes.units.is_empty() {
             return Ok(Some(self));
         }
+        if self.folds() {
+            self.expect_reads(&base, Range::Entries, changes.units.len())?;
+        }
+        self.expect_reads(&self.excerpt.tree, self.range, changes.units.len())?;
         let (mut before, mut after) = (units.worker(&base, self.range)?, units.worker(tree, self.range)?);
-        let (mut items, mut entries) = (Vec::<Change>::new(), BTreeMap::new());
+        let (mut items, mut entries) = (Vec::<Change>::new(), Vec::<Change>::new());
         let mut changed_entries = changes.entries.into_iter().peekable();
         for Difference { key, ours, theirs } in changes.units {
             let (was, is) = (Visit::of(&mut before, &key, &ours)?, Visit::of(&mut after, &key, &theirs)?);
@@ -132,19 +146,34 @@ impl Stretch {
             }
             let made =
                 [&was, &is].map(|visit| Vec::from_iter(visit.made().into_iter().flat_map(Slice::iter)));
+            let mut own = BTreeMap::new();
             if made[0] != made[1] {
-                entries.extend(made[0].iter().map(|(key, _)| (key.to_vec(), None)));
-                entries.extend(made[1].iter().map(|(key, value)| (key.to_vec(), Some(value.to_vec()))));
+                own.extend(made[0].iter().map(|(key, _)| (key.to_vec(), None)));
+                own.extend(made[1].iter().map(|(key, value)| (key.to_vec(), Some(value.to_vec()))));
             }
             while let Some(entry) = changed_entries.next_if(|it| account_of(&it.key) == key) {
-                entries.extend((!is.is_converted()).then(|| (entry.key, entry.theirs.map(Vec::from))));
+                own.extend((!is.is_converted()).then(|| (entry.key, entry.theirs.map(Vec::from))));
             }
+            // A payment moves an account's entries to where they are staged already. Their pages then need not be read.
+            let is_staged = |(key, value): &Change| {
+                let found = made[0].binary_search_by(|(made, _)| made[..].cmp(key));
+                was.is_converted() && found.ok().map(|index| made[0][index].1) == value.as_deref()
+            };
+            entries.extend(own.into_iter().filter(|change| !is_staged(change)));
             self.count(&key, [&was, &is]);
             items.push((key, if is.is_converted() { Some(is.value) } else { theirs.map(Vec::from) }));
         }
+        let accounts = entries.chunk_by(|a, b| account_of(&a.0) == account_of(&b.0)).count();
+        self.expect_reads(&self.excerpt.tree, Range::Entries, accounts)?;
         let Excerpt { tree: staged, .. } = &mut self.excerpt;
-        *staged = staged.apply(self.range, items)?.apply(Range::Entries, entries.into_iter().collect())?;
+        *staged = staged.apply(self.range, items)?.apply(Range::Entries, entries)?;
         Ok(Some(self))
+    }
+
+    /// Says that so many of its pages in `tree` are about to be read.
+    fn expect_reads(&self, tree: &Tree, range: Range, count: usize) -> Result<(), Fault> {
+        let Excerpt { tree: staged, spans, .. } = &self.excerpt;
+        Ok(tree.expect_reads(range, (&spans[range as usize], staged.totals(range).bytes), count)?)
     }
 
     /// The excerpt has a hole where the pass left a whole subtree as it was. And it knows of an account's entries only what

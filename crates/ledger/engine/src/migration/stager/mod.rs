@@ -8,6 +8,7 @@
 //!
 //! Staged work is a cache. With any of it, with none, or with its files changed, a block has the same header.
 
+mod cached;
 mod census;
 mod count;
 mod early;
@@ -21,6 +22,7 @@ mod stretch;
 mod table;
 mod work;
 
+pub use cached::CacheRoom;
 pub(crate) use census::Census;
 pub use early::Tried;
 pub(crate) use table::{Adopted, Table};
@@ -50,6 +52,7 @@ struct Shared {
     census: ArcSwapOption<Census>,
     work: Mutex<Option<Work>>,
     tried: ArcSwapOption<Vec<Tried>>,
+    cache: Mutex<CacheRoom>,
     is_awaited: AtomicBool,
     owed: AtomicU32,
     piece_steps: AtomicU32,
@@ -121,6 +124,7 @@ impl Stager {
             census: ArcSwapOption::empty(),
             work: Mutex::default(),
             tried: ArcSwapOption::empty(),
+            cache: Mutex::default(),
             is_awaited: AtomicBool::new(false),
             owed: AtomicU32::new(0),
             piece_steps: AtomicU32::new(u32::MAX),
@@ -173,6 +177,7 @@ impl Stager {
         let is_unlocked = state.system().pending.as_ref().is_some_and(|it| state.height() < it.deadline);
         work.tried = self.0.tried.load_full().filter(|_| is_unlocked);
         (work.is_awaited, work.owed) = (is_awaited, owed);
+        work.table.cache = *self.0.cache.lock();
         work.table.rate = Some(self.0.rate.load(Relaxed)).filter(|rate| *rate < u32::MAX);
         (work.piece_steps, work.block_waits) =
             (self.0.piece_steps.load(Relaxed), self.0.is_awaited.load(Relaxed));
@@ -272,6 +277,16 @@ impl Stager {
     /// the lock height the stager converts only what lies well behind it.
     pub fn follow_trial(&self, lanes: Option<Vec<Tried>>) {
         self.0.tried.store(lanes.map(Arc::new));
+    }
+
+    /// Says what the page cache can hold of its work. It keeps only so much level with every block.
+    pub fn set_cache_room(&self, room: CacheRoom) {
+        *self.0.cache.lock() = room;
+    }
+
+    /// Whether what it has staged is of a fold.
+    pub fn has_fold(&self) -> bool {
+        self.0.shelf.published.load().stretches.first().is_some_and(|it| it.folds())
     }
 
     /// Says how many steps the next block may take even if they are not staged here. So many go first, as if it waited.

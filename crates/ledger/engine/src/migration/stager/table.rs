@@ -1,6 +1,7 @@
 //! All that is staged at one moment, and how a step adopts from it.
 
 use super::{
+    cached::CacheRoom,
     count::Count,
     job::{StagedTurn, Turns},
     merge::StagedMerge,
@@ -38,6 +39,7 @@ pub(crate) struct Table {
     pub(super) terms: Option<Terms>,
     /// The steps that the node staged in a slot, if it had timed any.
     pub(super) rate: Option<u32>,
+    pub(super) cache: CacheRoom,
     /// In the order of the sweep. There is a gap where one was lost.
     pub(super) stretches: Vec<Arc<Stretch>>,
     /// By the key of the account's header.

@@ -14,9 +14,9 @@ use crate::{
     Fault, Migration, State,
     item::account_key,
     migration::unit::{Unit, Units},
-    records,
+    records, room_to_migrate,
 };
-use piece::{Piece, giants};
+use piece::{Piece, giants, ledger_bytes};
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::{Base, Range, Spool, Store, Tree};
 use stepwise_types::{Height, Phase};
@@ -51,6 +51,8 @@ pub(super) struct Work {
     piece_weight: Option<(Range, u64)>,
     /// What follows the last stretch. It outlives one commit, since a stretch may have an earlier base.
     following: Option<Converted>,
+    /// Where the stretches start whose pages it has written or read since the last sync, unless the next chunk needs those.
+    touched: Vec<Vec<u8>>,
     /// The keys of the giants that the base has yet to convert.
     giants: Vec<Vec<u8>>,
     /// For a job, the base with its staged turns.
@@ -79,6 +81,7 @@ impl Work {
             base: None,
             piece_weight: None,
             following: None,
+            touched: Vec::new(),
             giants: Vec::new(),
             shadows: BTreeMap::new(),
             lead: Lead::default(),
@@ -114,19 +117,27 @@ impl Work {
             .then(|| Room::of(&self.table, &self.store, state, self.keeping.flatten()))
             .transpose()?;
         self.shed(room.as_ref().filter(|_| is_new).map_or(0, Room::excess));
-        let due = self.table.due(height, if room.as_ref().is_some_and(Room::is_pressed) { 0 } else { left });
+        let is_pressed = match &room {
+            Some(room) => room.is_pressed(),
+            None => self.store.free_bytes()? < RESERVE_BYTES + room_to_migrate(ledger_bytes(held.tree())),
+        };
+        let due = if is_pressed { self.table.stale(height) } else { self.table.due(height, left) };
         let group_weight =
             if self.keeping.is_some() { units.step_weight / GROUPS_PER_STEP_OF_CHUNK } else { 0 };
         let base = held.tree().clone();
         let mut piece =
             Piece { work: self, units, height, held, base, shelf, group_weight, weight: 0, bytes: 0 };
+        let has_staged = left == 0
+            && !due.is_empty()
+            && piece.has_earlier_gap(state, migration)?
+            && !piece.stage(state, migration)?;
         let is_levelling = match due.is_empty() {
-            false if left == 0 && piece.owes_steps(state, migration)? => false,
+            _ if has_staged => false,
             false => piece.level(state.tree(), &due, left).map(|()| true)?,
             true => piece.level_count(migration, left)?,
         };
         let is_idle = match room {
-            _ if is_levelling => false,
+            _ if has_staged || is_levelling => false,
             Some(room) => piece.stage_early(migration, &room)?,
             None => piece.stage(state, migration)?,
         };

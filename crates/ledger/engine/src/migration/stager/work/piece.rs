@@ -3,7 +3,7 @@
 use super::{RESERVE_BYTES, Work};
 use crate::{
     Cursor, Fault, Migration, State,
-    item::Item,
+    item::{Item, account_key},
     migration::{
         fold::Bookmark,
         stager::{
@@ -105,6 +105,9 @@ impl Piece<'_> {
                 // If the fault was not in the stretch's files or its base's, converting it anew meets that too.
                 match fresh.inspect_err(|fault| self.work.store.reread_staged_file(&fault.to_string())) {
                     Ok(Some(fresh)) => {
+                        if self.work.table.cold().contains(&index) || left > 0 && fresh.redone() > 0 {
+                            self.touch(&fresh);
+                        }
                         self.work.table.stretches[index] = Arc::new(self.store_corrected(fresh)?)
                     }
                     Ok(None) | Err(_) => lost.push(index),
@@ -133,8 +136,14 @@ impl Piece<'_> {
         Ok(stretch)
     }
 
-    /// Whether steps that the next block needs are missing, and may be staged. A block can level what it adopts, so those go first.
-    pub fn owes_steps(&self, state: &State, migration: &Migration) -> Result<bool, Fault> {
+    /// Whether something must be staged before any levelling. The cursor stands until the open jobs have ended. And a block can
+    /// level what it adopts, but has to wait for the steps that it needs.
+    pub fn has_earlier_gap(&self, state: &State, migration: &Migration) -> Result<bool, Fault> {
+        for key in migration.jobs.all().iter().map(|job| account_key(&job.account).0) {
+            if Gap::in_job(&self.work.table, &key, records::bookmark(state.tree(), &key)?).is_some() {
+                return Ok(true);
+            }
+        }
         if !self.work.is_awaited {
             return Ok(false);
         }
@@ -286,9 +295,14 @@ impl Piece<'_> {
         stretch.first_bytes = stretch.bytes;
         let piece_weight = weight.saturating_mul(PIECE_BYTES) / stretch.bytes.max(1);
         self.work.piece_weight = Some((stretch.range, piece_weight));
+        self.touch(&stretch);
         let place = self.work.table.passed(stretch.range, stretch.from());
         self.work.table.stretches.insert(place, Arc::new(stretch));
         Ok(())
+    }
+
+    fn touch(&mut self, stretch: &Stretch) {
+        self.work.touched.extend((stretch.range == Range::Headers).then(|| stretch.from().to_vec()));
     }
 
     /// Goes on with the count of the new registers.
@@ -409,6 +423,8 @@ impl Piece<'_> {
     pub fn flush(&mut self) -> Result<(), Fault> {
         if !std::mem::replace(&mut self.work.is_published, true) {
             self.work.spool.sync()?;
+            // A fault is for whoever needs those pages.
+            let _ = self.work.table.uncache(&std::mem::take(&mut self.work.touched));
             self.shelf.published.store(Arc::new(self.work.table.clone()));
         }
         let Work { keeping, piece_steps, index_bytes, block_waits, unsaved, .. } = *self.work;
@@ -445,6 +461,6 @@ fn lookahead_bytes(tree: &Tree) -> u64 {
     (ledger_bytes(tree) / LOOKAHEAD_PART).max(LEAST_LOOKAHEAD_BYTES)
 }
 
-fn ledger_bytes(tree: &Tree) -> u64 {
+pub(super) fn ledger_bytes(tree: &Tree) -> u64 {
     tree.totals(Range::Headers).bytes + tree.totals(Range::Entries).bytes
 }

@@ -1,0 +1,82 @@
+//! Where the page cache cannot hold both ledgers, the stager keeps only the first stretches level.
+
+use super::*;
+use stepwise_engine::CacheRoom;
+
+impl Follower {
+    /// Payments and holds on 400 accounts, which differ from block to block.
+    fn many_calls(&self) -> Vec<Value> {
+        let height = self.chain.state.height();
+        let id = |index: u64| format!("a{}", 1 + (height * 37 + index * 101) % 5900);
+        (0..200)
+            .flat_map(|it| [transfer(&id(it), &id(it + 200), 1), place_hold(&id(it), 5000 + height, 1)])
+            .collect()
+    }
+
+    fn lag(&self) -> u64 {
+        self.stager.report(&self.chain.state).unwrap().lag_blocks
+    }
+}
+
+#[test]
+fn cold_stretches_lag_until_the_cursor_nears_them() {
+    for runtime in ["marrow-v2", "marrow-v3"] {
+        let mut follower = Follower::at_upload(runtime, &accounts(6000, 100), 8, 4);
+        let header_bytes = follower.chain.state.tree().totals(stepwise_state::Range::Headers).bytes / 4;
+        follower.stager.set_cache_room(CacheRoom { header_bytes, has_entries: false });
+        while follower.left() > 0 {
+            follower.stage_all();
+            follower.block(0, &follower.many_calls(), |_| ());
+        }
+        follower.note_before_h();
+        assert!(follower.stage_all().is_all && follower.lag() == 4, "{runtime}");
+        assert!(!follower.stager.must_level(&follower.chain.state));
+
+        let mut blocks = 0;
+        while blocks == 0 || follower.chain.phase() == Phase::Migrating {
+            let Follower { chain, stager, .. } = &follower;
+            let mut draft = chain.state.draft().unwrap().adopting(stager);
+            draft.adopt_to(&stager.level_reach(&chain.state).unwrap(), u32::MAX).unwrap();
+            assert_eq!(draft.unstaged_weight(), 0);
+            let steps = draft.steps();
+            drop(draft);
+            follower.block(steps, &follower.many_calls(), |_| ());
+            follower.stage_all();
+            blocks += 1;
+        }
+        assert!((3..8).contains(&blocks), "{runtime}: {blocks} blocks");
+        follower.ends_as_offline();
+    }
+}
+
+#[test]
+fn cold_stretches_let_go_of_removed_files_when_the_disk_is_short() {
+    let mut follower = Follower::before("marrow-v3", &accounts(3000, 0), 8, Protocol::newest());
+    follower.stager.set_cache_room(CacheRoom { header_bytes: 0, has_entries: false });
+    follower.stage_all();
+    follower.block(1, &[], |_| ());
+    follower.stage_all();
+    assert_eq!(follower.lag(), 1);
+    follower.chain.disk.set_capacity(Some(follower.chain.disk.used_bytes() + (256 << 20)));
+    follower.stage_all();
+    assert_eq!(follower.lag(), 0);
+}
+
+/// The cursor stands until the giant is converted, so a stager that needs a slot to level would never get there.
+#[test]
+fn a_giant_goes_before_levelling() {
+    let mut follower = Follower::at_upload("marrow-v3", &accounts(2000, 1500), 4, 4);
+    follower.stage_all();
+    while follower.left() > 0 {
+        follower.busy_block();
+    }
+    let (state, stager) = (&follower.chain.state, &follower.stager);
+    while stager.staged(state).steps < 4 {
+        let worked = stager.work(state, &|| ()).unwrap();
+        assert!(matches!(worked, Worked::Piece { is_levelling: false, .. }), "{worked:?}");
+    }
+    assert!(stager.must_level(state));
+    follower.note_before_h();
+    follower.stage_all();
+    assert_eq!((follower.lag(), follower.adopt().0), (0, 0));
+}
