@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Upgrades four validators under load, of which one has a small machine's memory and disk. Needs root and cgroup v1.
 
-The others keep their files in memory. It prints each block's time, that one's memory, and what its threads read from the disk.
+The others keep their files in memory. It prints each block's time, that one's memory, and what its threads read and compute.
 It exits with 3 if a check of the load fails, or the peak exceeds 4 GiB.
 """
 
@@ -30,14 +30,49 @@ def table(path: Path) -> dict[str, int]:
     return {row[0]: int(row[1]) for row in rows if row[1:] and row[1].isdigit()}
 
 
-def read_bytes(pid: int) -> dict[tuple[str, str], int]:
-    """What each thread has read from the disk, by its name without digits and its id."""
+def spent(pid: int) -> dict[tuple[str, str], tuple[int, int]]:
+    """What each thread has read from the disk, and its processor's nanoseconds, by its name without digits and its id."""
     found = {}
     for task in Path(f"/proc/{pid}/task").iterdir():
         with contextlib.suppress(OSError):
             name = (task / "comm").read_text().strip().rstrip("-0123456789")
-            found[name, task.name] = table(task / "io")["read_bytes"]
+            nanoseconds = int((task / "schedstat").read_text().split()[0])
+            found[name, task.name] = table(task / "io")["read_bytes"], nanoseconds
     return found
+
+
+def propose(options: argparse.Namespace, network: Network, code: Path) -> int:
+    """Schedules an upgrade, and gives its height."""
+    height, node = network.height() + options.notice, network.apis[0]
+    line = f"upgrade propose --yes --key net/operators --height {height} --node {node} --code"
+    network.call(line, code, *["--unsafe-skip-trial"] * options.skip_trial)
+    network.call(f"upgrade upload --node {node} --code", code)
+    return height
+
+
+def follow(options: argparse.Namespace, network: Network, code: Path) -> None:
+    """Prints a line for each block of one upgrade."""
+    pid = network.validators[0].pid
+    enactment, before = propose(options, network, code), spent(pid)
+    deadline, after = time.monotonic() + options.cut, 0
+    print(f"{code.stem}: H={enactment}\nheight calls steps  MiB: heap cache  by thread: MiB read, core-s")
+    for block in network.blocks():
+        used, now = table(network.cgroups[0] / "memory.stat"), spent(pid)
+        read, busy = Counter[str](), Counter[str]()
+        for thread, counts in now.items():
+            for total, count, earlier in zip((read, busy), counts, before.get(thread, (0, 0)), strict=True):
+                total[thread[0]] += count - earlier
+        threads = [name for name in sorted(busy) if read[name] or busy[name] > 1e8]
+        print(
+            f"{block['height']:6} {block['transactions']:5} {block['sweep_steps']:5}"
+            f" {used['rss'] >> 20:10} {used['cache'] >> 20:5}",
+            *(f" {name} {read[name] / 2**20:.0f}, {busy[name] / 1e9:.1f}" for name in threads),
+            flush=True,
+        )
+        before = now
+        after += block["height"] >= enactment and block["migration"]["phase"] != "migrating"
+        if after > options.after or time.monotonic() > deadline:
+            return
 
 
 def slow_disk(folder: Path, cleanup: contextlib.ExitStack) -> Path:
@@ -65,25 +100,9 @@ def run(options: argparse.Namespace, network: Network, folder: Path, disk: Path)
     while "warmed the caches" not in (network.homes[0] / "node.log").read_text():
         time.sleep(1)
     (disk / "cgroup.procs").write_text(str(pid))
-    load, before = network.load(options.rate, 1, "--duration", "24h"), read_bytes(pid)
-    enactment, deadline, after = network.authorize(options.code), time.monotonic() + options.cut, 0
-    print(f"H={enactment}\nheight calls steps  MiB: heap cache  read by thread", flush=True)
-    for block in network.blocks():
-        used, now, read = table(network.cgroups[0] / "memory.stat"), read_bytes(pid), Counter[str]()
-        for thread, count in now.items():
-            read[thread[0]] += count - before.get(thread, 0)
-        readers = " ".join(f"{name} {count / 2**20:.1f}" for name, count in read.items() if count)
-        print(
-            f"{block['height']:6} {block['transactions']:5} {block['sweep_steps']:5}"
-            f" {used['rss'] >> 20:10} {used['cache'] >> 20:5}  {readers}",
-            flush=True,
-        )
-        before, after = (
-            now,
-            after + (block["height"] >= enactment and block["migration"]["phase"] != "migrating"),
-        )
-        if after > options.after or time.monotonic() > deadline:
-            break
+    load = network.load(options.rate, 1, "--duration", "24h")
+    for code in options.code:
+        follow(options, network, code.resolve())
     peak = wait(f"{api}/v1/node")["peak_rss_bytes"]
     load.send_signal(signal.SIGINT)
     report = network.finish(load)
@@ -100,17 +119,18 @@ def main() -> int:
     )
     parser.add_argument("--binary", type=Path, default=BUILT, help="the program (this build)")
     parser.add_argument(
-        "--code", type=Path, default=ROOT / "runtimes/dist/marrow-v2.wasm", help="the upgrade"
+        "--code", type=Path, nargs="+", default=[ROOT / "runtimes/dist/marrow-v2.wasm"], help="the upgrades"
     )
+    parser.add_argument("--notice", type=int, default=36, help="blocks from proposal to H (%(default)s)")
+    parser.add_argument("--skip-trial", action="store_true", help="stage from the upload on, in a short notice")
     parser.add_argument("--accounts", type=int, default=20_000_000, help="accounts (%(default)s)")
     parser.add_argument("--genesis", type=Path, help="a genesis folder in /dev/shm, in place of a new one")
     parser.add_argument("--mib", type=int, default=7680, help="what an 8 GiB machine leaves (%(default)s)")
     parser.add_argument("--rate", type=int, default=3000, help="transfers a second (%(default)s)")
     parser.add_argument("--after", type=int, default=6, help="blocks to go on after the end (%(default)s)")
-    parser.add_argument("--cut", type=float, default=900, help="seconds to give it all (%(default)s)")
+    parser.add_argument("--cut", type=float, default=900, help="seconds to give each upgrade (%(default)s)")
     parser.add_argument("--scratch", type=Path, help="a folder on the disk to use (the temporary one)")
     options = parser.parse_args()
-    options.code = options.code.resolve()
     with contextlib.ExitStack() as cleanup:
         scratch = tempfile.TemporaryDirectory(prefix="stepwise-bench-", dir=options.scratch)
         folder = Path(cleanup.enter_context(scratch)).resolve()
