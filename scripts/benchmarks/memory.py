@@ -122,7 +122,9 @@ def main() -> int:
         "--code", type=Path, nargs="+", default=[ROOT / "runtimes/dist/marrow-v2.wasm"], help="the upgrades"
     )
     parser.add_argument("--notice", type=int, default=36, help="blocks from proposal to H (%(default)s)")
-    parser.add_argument("--skip-trial", action="store_true", help="stage from the upload on, in a short notice")
+    parser.add_argument(
+        "--skip-trial", action="store_true", help="stage from the upload on, in a short notice"
+    )
     parser.add_argument("--accounts", type=int, default=20_000_000, help="accounts (%(default)s)")
     parser.add_argument("--genesis", type=Path, help="a genesis folder in /dev/shm, in place of a new one")
     parser.add_argument("--mib", type=int, default=7680, help="what an 8 GiB machine leaves (%(default)s)")
