@@ -16,6 +16,7 @@ mod frontier;
 mod job;
 mod level;
 mod merge;
+mod piece;
 mod retry;
 mod saved;
 mod stretch;

@@ -1,24 +1,22 @@
 //! One piece of the stager's work, and how far it may go.
 
-use super::{RESERVE_BYTES, Work};
+use super::{
+    Shelf,
+    count::{Count, Counting},
+    early::Room,
+    frontier::{Frontier, Gap, can_count},
+    job::{StagedTurn, Turns},
+    merge::StagedMerge,
+    retry::StagedRetry,
+    stretch::{Converted, Stretch},
+    table::Table,
+    work::{RESERVE_BYTES, Work},
+};
 use crate::{
     Cursor, Fault, Migration, State,
     item::{Item, account_key},
-    migration::{
-        fold::Bookmark,
-        stager::{
-            Shelf,
-            count::{Count, Counting},
-            early::Room,
-            frontier::{Frontier, Gap, can_count},
-            job::{StagedTurn, Turns},
-            merge::StagedMerge,
-            retry::StagedRetry,
-            stretch::{Converted, Stretch},
-            table::Table,
-        },
-        unit::{Sums, Units, stored},
-    },
+    migration::fold::Bookmark,
+    migration::unit::{Sums, Units, stored},
     records,
     registers::Filing,
     room_to_migrate, weight,

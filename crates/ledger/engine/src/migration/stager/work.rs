@@ -1,12 +1,11 @@
 //! The stager's own side: what it holds between pieces, and what the next one is for.
 
-mod piece;
-
 use super::{
     Shelf, Worked,
     count::Counting,
     early::{Room, Tried},
     job::{Lead, Turns},
+    piece::{Piece, giants, ledger_bytes},
     stretch::{Converted, GROUPS_PER_STEP_OF_CHUNK},
     table::Table,
 };
@@ -16,7 +15,6 @@ use crate::{
     migration::unit::{Unit, Units},
     records, room_to_migrate,
 };
-use piece::{Piece, giants, ledger_bytes};
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::{Base, Range, Spool, Store, Tree};
 use stepwise_types::{Height, Phase};
@@ -25,8 +23,8 @@ use stepwise_types::{Height, Phase};
 pub(super) const RESERVE_BYTES: u64 = 512 << 20;
 
 pub(super) struct Work {
-    store: Store,
-    spool: Spool,
+    pub store: Store,
+    pub spool: Spool,
     /// With what is not synced yet.
     pub table: Table,
     /// Whether the next steps go first, since a block waits for them or they are owed.
@@ -39,28 +37,28 @@ pub(super) struct Work {
     pub block_waits: bool,
     /// As in [`super::Stager::follow_trial`].
     pub tried: Option<Arc<Vec<Tried>>>,
-    is_published: bool,
+    pub is_published: bool,
     /// Whether it saves its table, and the most that it keeps before H.
     pub keeping: Option<Option<u64>>,
     /// The weight of the work since the last save, unless nothing has changed. And what that save wrote.
-    unsaved: Option<u64>,
-    index_bytes: u64,
+    pub unsaved: Option<u64>,
+    pub index_bytes: u64,
     /// The height of the state that it works on, and its ledger.
     base: Option<(Height, Base)>,
     /// The range of the last stretch, and the weight that would have made a piece of it.
-    piece_weight: Option<(Range, u64)>,
+    pub piece_weight: Option<(Range, u64)>,
     /// What follows the last stretch. It outlives one commit, since a stretch may have an earlier base.
-    following: Option<Converted>,
+    pub following: Option<Converted>,
     /// Where the stretches start whose pages it has written or read since the last sync, unless the next chunk needs those.
-    touched: Vec<Vec<u8>>,
+    pub touched: Vec<Vec<u8>>,
     /// The keys of the giants that the base has yet to convert.
-    giants: Vec<Vec<u8>>,
+    pub giants: Vec<Vec<u8>>,
     /// For a job, the base with its staged turns.
-    shadows: BTreeMap<Vec<u8>, Tree>,
-    lead: Lead,
+    pub shadows: BTreeMap<Vec<u8>, Tree>,
+    pub lead: Lead,
     /// The base with the staged steps of the merge.
-    merged: Option<Tree>,
-    counting: Option<Counting>,
+    pub merged: Option<Tree>,
+    pub counting: Option<Counting>,
 }
 
 impl Work {
@@ -199,7 +197,7 @@ impl Work {
         }
     }
 
-    fn note_change(&mut self, weight: u64) {
+    pub fn note_change(&mut self, weight: u64) {
         (self.is_published, self.unsaved) = (false, Some(self.unsaved.unwrap_or(0) + weight));
     }
 }
