@@ -1,10 +1,12 @@
 """Fixtures that every test of the built program may use."""
 
+import os
+import subprocess
 import tempfile
 
 import pytest
 from dashboard import opened
-from harness import Devnet
+from harness import PROGRAM, ROOT, Devnet
 
 
 @pytest.fixture
@@ -26,6 +28,18 @@ def page(devnet):
     """Node 0's dashboard, in Chromium."""
     with opened(devnet.apis[0]) as dashboard:
         yield dashboard
+
+
+@pytest.fixture(scope="module")
+def env(request):
+    """The environment of an author's commands, with the pinned compiler."""
+    compiler = subprocess.check_output(ROOT / "scripts/wasm-toolchain", text=True).strip()
+    path = os.pathsep.join([compiler, str(PROGRAM.parent), os.environ["PATH"]])
+    # A file's projects share their compiled dependencies. Two cannot build in one folder at once, and files run side by side.
+    return os.environ | {
+        "PATH": path,
+        "CARGO_TARGET_DIR": str(PROGRAM.parent.parent / "authoring" / request.path.stem),
+    }
 
 
 @pytest.hookimpl(tryfirst=True)

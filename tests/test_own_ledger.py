@@ -5,18 +5,16 @@ import re
 import shutil
 
 import pytest
+from authoring import follow
 from harness import attempt, stepwise
-from test_authoring import env, follow  # noqa: F401
 
 
 @pytest.fixture(scope="module")
-def folder(tmp_path_factory, env):  # noqa: F811
+def folder(tmp_path_factory, env):
     """What the guide leaves behind."""
     folder = tmp_path_factory.mktemp("own")
-    # Two projects cannot build in one folder at once, and the other file's tests may run beside these.
-    own = env | {"CARGO_TARGET_DIR": env["CARGO_TARGET_DIR"] + "-own-ledger"}
     try:
-        (folder / "printed").write_text(follow("docs/upgrade/own-ledger.md", folder, own))
+        (folder / "printed").write_text(follow("docs/upgrade/own-ledger.md", folder, env))
     finally:
         attempt("devnet", "down", "--dir", folder / "net")
     return folder

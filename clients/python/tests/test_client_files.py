@@ -3,6 +3,8 @@
 import pytest
 from stepwise_client import calls, read_payments
 
+pytestmark = pytest.mark.mocked
+
 
 def read(folder, text, encoding="utf-8", **options):
     (folder / "file").write_bytes(text.encode(encoding))

@@ -13,6 +13,8 @@ from stepwise_client import (
     Refused,
 )
 
+pytestmark = pytest.mark.mocked
+
 nodes = pytest.fixture(mock_nodes, name="nodes")
 
 

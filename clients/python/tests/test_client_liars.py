@@ -13,6 +13,8 @@ from mock_client import KEY, QUERY, connect, mock_nodes, payment
 from stepwise_client import Client, Refused, Succeeded, Unavailable
 from stepwise_client.exchange import exchange
 
+pytestmark = pytest.mark.mocked
+
 nodes = pytest.fixture(mock_nodes, name="nodes")
 
 MONEY = [{"asset": "MRW", "bucket": "available", "amount": "777"}]

@@ -17,6 +17,8 @@ from stepwise_client import (
     calls,
 )
 
+pytestmark = pytest.mark.mocked
+
 nodes = pytest.fixture(mock_nodes, name="nodes")
 
 

@@ -7,6 +7,8 @@ import sys
 import pytest
 from harness import HANG_SECONDS, ROOT
 
+pytestmark = pytest.mark.mocked
+
 CLIENT = ROOT / "clients/python"
 
 # The file, the right text, the wrong text, and part of the name of the test that must fail.
