@@ -24,7 +24,7 @@ class PrivateNet(Devnet):
         super().__init__(folder, accounts=200, modules=modules)
         self.chain = self.run("status")["chain_id"]
         self.bank, self.rival = self.run("keys", "show", "net/keys")["public"][:2]
-        self.run("devnet", "down", "--dir=net")
+        self.down()
         names = {"rival": f"member:{self.rival}", "spare": f"member:{self.bank}", "monitor": "role:monitor"}
         more = "".join(f"issue {who} URI:urn:stepwise:{name}\n" for who, name in names.items())
         more += "$new -subj /CN=forger -addext subjectAltName=URI:urn:stepwise:role:operator -keyout forger.key -out forger.crt"
@@ -33,7 +33,7 @@ class PrivateNet(Devnet):
         for home, port in zip(self.homes, ports, strict=True):
             self.add_listener(home, port)
         self.urls = [f"https://localhost:{port}" for port in ports]
-        self.run("devnet", "up", "--dir=net")
+        self.up()
         self._pools = {}
 
     def add_listener(self, home, port):

@@ -1,16 +1,15 @@
 """Runs the built program, and a devnet that goes away with its test."""
 
-import fcntl
 import json
 import os
 import signal
 import socket
 import subprocess
-import time
-import urllib.error
-import urllib.request
 from contextlib import contextmanager
 from pathlib import Path
+
+import driver
+from driver import frozen, stop  # noqa: F401
 
 ROOT = Path(__file__).resolve().parent.parent
 PROGRAM = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "release/stepwise"
@@ -27,17 +26,12 @@ RESERVED = []
 
 def attempt(*arguments, **options):
     """Runs `stepwise`, and gives the ended process."""
-    command = [PROGRAM, *map(str, arguments)]
-    return subprocess.run(
-        command, capture_output=True, text=True, timeout=HANG_SECONDS, check=False, **options
-    )
+    return driver.attempt([PROGRAM, *arguments], timeout=HANG_SECONDS, **options)
 
 
 def stepwise(*arguments, **options):
     """Runs a command that must succeed, and gives its JSON."""
-    ended = attempt("--json", *arguments, **options)
-    assert ended.returncode == 0, f"stepwise {arguments}\n{ended.stderr}"
-    return json.loads(ended.stdout)
+    return driver.report([PROGRAM, "--json", *arguments], timeout=HANG_SECONDS, **options)
 
 
 def released():
@@ -54,19 +48,15 @@ def as_released(home):
 
 def eventually(what, look):
     """Gives the first true result of `look`."""
-    deadline = time.monotonic() + HANG_SECONDS
-    while not (found := look()):
-        assert time.monotonic() < deadline, f"gave up waiting for {what}"
-        time.sleep(0.1)
+    found = driver.poll(look, HANG_SECONDS, 0.1)
+    assert found, f"gave up waiting for {what}"
     return found
 
 
 def fetch(url, body=None):
     """Gives the answer to a successful request, and otherwise None."""
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
-        with direct.open(url, body, timeout=30) as answer:
-            return answer.read().decode()
+        return driver.request(url, body)
     except OSError:
         return None
 
@@ -83,22 +73,20 @@ def own_ports(count):
     return [it.getsockname()[1] for it in RESERVED[-count:]]
 
 
-class Devnet:
+class Devnet(driver.Folder):
     """A network in `folder/net`, founded on `folder/genesis` or what `modules` make of it.
 
     Commands run in `folder`.
     """
 
     def __init__(self, folder, accounts=2000, block_time="300ms", validators=4, options=(), modules=()):
-        self.folder = folder
-        self.run(
-            "genesis", "generate", "--profile=standin", f"--accounts={accounts}", "--seed=7", "--out=genesis"
-        )
+        super().__init__(folder, PROGRAM)
+        self.generate(accounts, "--seed=7")
         for old, new in zip(["genesis", *modules], modules, strict=False):
             self.run("migrate", "--snapshot", old, "--code", RUNTIMES / f"{new}.wasm", "--out", new)
         start = [f"--genesis={modules[-1]}", "--keys=genesis"] if modules else ["--genesis=genesis"]
         plan = [*start, f"--block-time={block_time}", f"--validators={validators}"]
-        manifest = self.run("devnet", "up", "--dir=net", *plan, *options)
+        manifest = self.up(*plan, *options)
         self.apis = [node["api"] for node in manifest["nodes"]]
         self.homes = [Path(node["home"]) for node in manifest["nodes"]]
         self.pids = [node["pid"] for node in manifest["nodes"]]
@@ -107,7 +95,7 @@ class Devnet:
         return self
 
     def __exit__(self, *_):
-        self.run("devnet", "down", "--dir=net")
+        self.down()
 
     def run(self, *arguments):
         """Runs a command that must succeed. It asks node 0 unless told otherwise."""
@@ -130,7 +118,7 @@ class Devnet:
         """
         read = [len((home / "node.log").read_text()) for home in self.homes]
         before = self.run("upgrade", "status")["sequence"]
-        terms = self.run("devnet", "upgrade", "--dir=net", *options)
+        terms = self.schedule(*options)
 
         def was_tried_by(height):
             logs = [(home / "node.log").read_text()[start:] for home, start in zip(self.homes, read)]
@@ -182,23 +170,6 @@ def follower(network, home):
     config = Path(network.folder, home, "config.toml")
     config.write_text(config.read_text().replace("api_open = false", "api_open = true"))
     return api
-
-
-@contextmanager
-def frozen(pid):
-    """Keeps a process from running until the block ends."""
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
-
-
-def stop(home, ending=signal.SIGTERM):
-    """Stops the node of a home, and waits until it has let go of it."""
-    with open(home / "node.pid") as lock:
-        os.kill(int(lock.read()), ending)
-        fcntl.flock(lock, fcntl.LOCK_SH)
 
 
 def plant_disagreement(home, reason):

@@ -40,9 +40,9 @@ def read(api, seen):
 
 def test_a_client_that_holds_a_lost_block_stops_the_fork_from_being_served(empty_memory, devnet, monkeypatch):
     folder, apis, chain_id = devnet.folder, devnet.apis, devnet.run("status")["chain_id"]
-    devnet.run("devnet", "down", "--dir=net")
+    devnet.down()
     shutil.copytree(folder / "net", folder / "backup")
-    devnet.run("devnet", "up", "--dir=net")
+    devnet.up()
     start = devnet.run("status")["height"]
     devnet.status_when("blocks that no backup has voted for", lambda it: it["height"] > start + 3)
     bank = Client(apis, chain_id, timeout=HANG_SECONDS)
@@ -51,12 +51,12 @@ def test_a_client_that_holds_a_lost_block_stops_the_fork_from_being_served(empty
     assert devnet.run("query", ANN, "--seen=seen", "--min-height", bank.height)["result"]
     cursor, block = bank.feed(1).next, bank.seen.rsplit("-", 1)[0]
 
-    devnet.run("devnet", "down", "--dir=net")
+    devnet.down()
     shutil.rmtree(folder / "net")
     (folder / "backup").rename(folder / "net")
     # Backups that are vouched for after a reboot fork the chain.
     monkeypatch.setenv("STEPWISE_MEMORY_DIR", empty_memory)
-    devnet.run("devnet", "up", "--dir=net", "--vouch")
+    devnet.up("--vouch")
     devnet.status_when("the fork to grow", lambda it: it["height"] > bank.height + 20)
 
     def ask(*command):

@@ -42,7 +42,7 @@ def test_a_begun_correction_spares_a_rewritten_hold_though_a_validator_is_killed
             calls.place_hold(reused["account"], int(reused["hold"]), int(reused["amount"])),
             KEYS,
         )
-        net.run("devnet", "up", "--dir=net")
+        net.up()
         net.run("correction", "propose", "calls", ALL)
         net.run("correction", "send", "calls")
 

@@ -164,7 +164,7 @@ def pass_unchecked(devnet, code):
 
 def test_a_broken_conversion_shows_before_and_after_its_height(devnet, page):
     code = RUNTIMES / "faulty/marrow-v2-fail-all.wasm"
-    devnet.run("devnet", "upgrade", "--dir=net", "--code", code)
+    devnet.schedule("--code", code)
     look(page, "Upgrade lapsed", "0 validators were ready")
     expect(step(page, "Lock-in", "failed")).to_contain_text("Lapsed")
     pass_unchecked(devnet, code)
@@ -372,7 +372,7 @@ def test_a_newcomer_with_a_false_key_fails_and_lapses(devnet, page):
 def test_a_wrong_clock_shows_until_it_is_right(devnet, page):
     with restart_faulty(devnet, 0, "CLOCK_AHEAD_SECONDS=3600"):
         look(page, "Wrong clocks", re.compile("This machine's clock is (59m|1h).* ahead of a quorum's"))
-    devnet.run("devnet", "up", "--dir=net")
+    devnet.up()
     look(page, "Serving")
 
 
@@ -387,7 +387,7 @@ def test_a_validator_that_is_away_or_does_not_vote_yet_is_shown(devnet, page):
                 return "not-voting" in [it["kind"] for it in status["node"]["notices"]]
 
             status = devnet.status_when("its answer", lambda it: abstains(it) or it["node"]["voting"])
-        devnet.run("devnet", "up", "--dir=net")
+        devnet.up()
         return abstains(status) and status
 
     look(page, "Serving")
@@ -395,7 +395,7 @@ def test_a_validator_that_is_away_or_does_not_vote_yet_is_shown(devnet, page):
     expect(notice(page, "validators-away")).to_contain_text(
         "6 of 7 validators vote, and 5 must: 1 more may fail. Not voting: node6."
     )
-    devnet.run("devnet", "up", "--dir=net")
+    devnet.up()
     look(page, "Not voting", "does not vote yet", recorded=eventually("an abstention", restart))
 
 

@@ -196,10 +196,10 @@ def test_a_confirmed_upgrade_outlasts_its_cancelled_return(devnet, page):
 def test_an_open_page_says_that_its_node_has_been_closed(devnet, page):
     look(page, "Serving")
     page.unroute_all(behavior="ignoreErrors")
-    devnet.run("devnet", "down", "--dir=net")
+    devnet.down()
     for config in (home / "config.toml" for home in devnet.homes):
         config.write_text(config.read_text().replace("api_open = true\n", ""))
-    devnet.run("devnet", "up", "--dir=net")
+    devnet.up()
     with page.expect_response(lambda it: it.url.endswith("/v1/status")) as refused:
         expect(page.locator("#state")).to_have_text("Access refused")
     assert "www-authenticate" not in refused.value.headers

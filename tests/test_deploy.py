@@ -106,17 +106,17 @@ def test_deployed_homes_ask_for_the_tokens_that_only_their_owner_can_read(host, 
 
 
 def test_up_leaves_a_closed_node_closed_and_starts_another_beside_it(devnet):
-    devnet.run("devnet", "down", "--dir=net")
+    devnet.down()
     config = devnet.homes[0] / "config.toml"
     config.write_text(closed := config.read_text().replace("api_open = true\n", ""))
-    nodes = devnet.run("devnet", "up", "--dir=net")["nodes"]
+    nodes = devnet.up()["nodes"]
     assert config.read_text() == closed and not fetch(f"{devnet.apis[0]}/v1/genesis")
 
     os.kill(nodes[1]["pid"], signal.SIGKILL)
     eventually("its end", lambda: not fetch(f"{devnet.apis[1]}/livez"))
     # The running node has not read this.
     config.write_text("api_open = true\n" + closed)
-    devnet.run("devnet", "up", "--dir=net")
+    devnet.up()
     assert fetch(f"{devnet.apis[1]}/v1/genesis") and not fetch(f"{devnet.apis[0]}/v1/genesis")
 
 
@@ -126,9 +126,9 @@ def test_down_and_up_finish_a_replacement_that_was_interrupted(devnet):
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as replacing:
         next(line for line in replacing.stderr if "authorized" in line)
         replacing.send_signal(signal.SIGINT)
-    devnet.run("devnet", "down", "--dir=net")
+    devnet.down()
     assert running_homes(net) == []
-    nodes = devnet.run("devnet", "up", "--dir=net")["nodes"]
+    nodes = devnet.up()["nodes"]
     seated = devnet.run("upgrade", "status", "--node", nodes[0]["api"])["validators"]
     assert sorted(seated) == sorted(node["identity"] for node in nodes)
     assert running_homes(net) == sorted(node["home"].rsplit("/", 1)[1] for node in nodes)

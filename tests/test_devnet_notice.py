@@ -31,6 +31,6 @@ def test_a_module_that_misses_its_notice_gets_a_longer_one(devnet):
         for node in manifest["nodes"]:
             node["api"] = f"http://127.0.0.1:{proxy.server_port}"
         path.write_text(json.dumps(manifest))
-        height = devnet.run("devnet", "upgrade", "--dir=net")["height"]
+        height = devnet.schedule()["height"]
         proxy.shutdown()
     assert devnet.status_when("its height", lambda status: status["height"] >= height)["layout"] == 2

@@ -106,13 +106,13 @@ def test_a_named_node_below_the_end_must_be_on_its_history(
     site.start(folder / "behind")
     eventually("its first block", lambda: height_of(behind))
     stop(folder / "behind")
-    site.run("devnet", "down", "--dir=net")
+    site.down()
     shutil.copytree(folder / "net", folder / "backup")
-    site.run("devnet", "up", "--dir=net")
+    site.up()
     site.start(folder / "rival")
     height = site.go_on(0)
     eventually("the first history", lambda: height_of(rival) >= height)
-    site.run("devnet", "down", "--dir=net")
+    site.down()
     stop(folder / "rival")
 
     # Backups that are vouched for on other machines fork the chain. The followers' upstream node stays away.
@@ -153,12 +153,12 @@ def test_a_named_node_below_the_end_must_be_on_its_history(
 def lose_the_blocks_of(site: Site, work: Callable[[], object]) -> None:
     """Has the operators do some `work`, and then accept the loss of its blocks."""
     site.go_on(0)
-    site.run("devnet", "down", "--dir=net")
+    site.down()
     for home in site.homes:
         shutil.copytree(home, site.folder / "backup" / home.name)
-    site.run("devnet", "up", "--dir=net")
+    site.up()
     work()
-    site.run("devnet", "down", "--dir=net")
+    site.down()
     # With their marks, the backups would show whether any block was lost at all.
     for home in site.homes:
         site.run("node", "release", "--home", home)
@@ -262,7 +262,7 @@ def test_homes_at_different_snapshots_before_a_lost_change_take_the_first_apply(
         site.go_on(node)
     follower(site, site.folder / "new")
     assert (site.folder / "new/history/handovers").exists()
-    site.run("devnet", "down", "--dir=net")
+    site.down()
     for home, snapshot in zip(site.homes, ["late", "early", "early"], strict=False):
         site.run("snapshot", "restore", snapshot, "--home", home, "--discard-newer")
     shutil.rmtree(site.homes[3])
@@ -284,7 +284,7 @@ def test_homes_at_different_snapshots_before_a_lost_change_take_the_first_apply(
 
 def test_a_recovery_may_be_repeated_while_blocks_come_and_ends_no_later_stop(site: Site) -> None:
     site.go_on(0)
-    site.run("devnet", "down", "--dir=net")
+    site.down()
     for home in site.homes[2:]:
         site.run("node", "release", "--home", home)
         shutil.rmtree(home / "consensus")
@@ -320,9 +320,9 @@ def test_an_old_home_leaves_its_connections_to_its_successor(site: Site) -> None
 
 def test_the_chain_goes_on_from_a_last_block_that_only_a_snapshot_had(site: Site) -> None:
     site.go_on(0)
-    site.run("devnet", "down", "--dir=net")
+    site.down()
     shutil.copytree(site.folder / "net", site.folder / "backup")
-    site.run("devnet", "up", "--dir=net")
+    site.up()
     # Between two blocks, and at once. Votes for a further block that no backup has would rightly stop the chain.
     assert fetch(f"{site.apis[0]}/v1/blocks/{site.go_on(0) + 1}?wait=20")
     with ThreadPoolExecutor() as pool:

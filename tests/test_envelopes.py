@@ -6,9 +6,9 @@ import signal
 import subprocess
 import sys
 import urllib.error
-import urllib.request
 
 import pytest
+from driver import request
 from harness import HANG_SECONDS, PROGRAM, ROOT, attempt, eventually, fetch, follower, frozen, running
 from stepwise_client import Client, Failed, Key, Refused, Succeeded, Unknown, calls, read_payments
 
@@ -36,9 +36,8 @@ class Bank:
     def post(self, texts, payment_id, api=None):
         expires = self.client.status().height + 50
         body = self.key.sign_envelope(texts, self.client.chain_id, expires, os.urandom(16), payment_id)
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
-            return json.load(direct.open(f"{api or self.net.apis[0]}/v1/transactions", body.encode()))
+            return json.loads(request(f"{api or self.net.apis[0]}/v1/transactions", body.encode()))
         except urllib.error.HTTPError as refusal:
             return json.load(refusal)
 

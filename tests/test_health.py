@@ -161,7 +161,7 @@ def test_names_come_from_the_home_and_a_bad_one_is_refused(devnet):
 
     # As an editor on Windows saves it.
     names.write_text(names.read_text().replace("<b>", "Bänk & Co."), encoding="utf-8-sig", newline="\r\n")
-    devnet.run("devnet", "up", "--dir=net")
+    devnet.up()
     assert json.loads(fetch(f"{devnet.apis[0]}/v1/node"))["name"] == "Bänk & Co."
 
 

@@ -56,7 +56,7 @@ def test_prometheus_finds_data_for_every_rule_and_panel(devnet, tmp_path):
         for query in before:
             eventually(query, lambda query=query: has_data(query))
         devnet.run("upgrade", "cancel", "--key=net/operators")
-        devnet.run("devnet", "upgrade", "--dir=net", "--items-per-block=1")
+        devnet.schedule("--items-per-block=1")
         with running(
             [PROGRAM, "load", "--dir=net", "--rate=10"], tmp_path / "load.log", SIGKILL, cwd=tmp_path
         ):

@@ -45,7 +45,7 @@ def enact(net, module, *options):
 def kill_one_pause_one_and_kill_all(net):
     stop(net.homes[1], signal.SIGKILL)
     pass_blocks(net, 2)
-    nodes = net.run("devnet", "up", "--dir=net")["nodes"]
+    nodes = net.up()["nodes"]
     with frozen(nodes[2]["pid"]):
         pass_blocks(net, 2)
     for home in net.homes:
@@ -53,7 +53,7 @@ def kill_one_pause_one_and_kill_all(net):
     # A block's timestamp may be up to a block time ahead of its proposal.
     silence = [time.time() + 1, time.time() + 4]
     time.sleep(4)
-    net.run("devnet", "up", "--dir=net")
+    net.up()
     net.await_phase("finished")
     return silence
 

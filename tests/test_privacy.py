@@ -12,10 +12,10 @@ def test_nothing_is_open_to_other_users_whatever_the_umask(tmp_path, request):
     with Devnet(tmp_path, accounts=50) as network:
         network.run("snapshot", "save", "--chain-id", network.run("status")["chain_id"], "--out=snapshot")
         network.run("migrate", "--snapshot=snapshot", "--code", RUNTIMES / "marrow-v2.wasm", "--out=migrated")
-        network.run("devnet", "down", "--dir=net")
+        network.down()
         # As an earlier release left it.
         network.homes[0].chmod(0o705)
-        network.run("devnet", "up", "--dir=net")
+        network.up()
     subprocess.run(["sh", "-c", '"$0" export --snapshot=snapshot >rows', PROGRAM], cwd=tmp_path, check=True)
     assert [path for path in tmp_path.rglob("*") if path.stat().st_mode & 0o077] == []
 

@@ -111,7 +111,7 @@ def net(tmp_path_factory):
             send("transfer", **{"from": GIANT}, to=account, amount="100")
         for layout in [2, 3, 4]:
             code = RUNTIMES / f"marrow-v{layout}.wasm"
-            height = net.run("devnet", "upgrade", "--dir=net", "--code", code)["height"]
+            height = net.schedule("--code", code)["height"]
             assert height < 600, net.run("upgrade", "status")["ended"]
             for number, command in enumerate(commands):
                 time.sleep(chance.random())

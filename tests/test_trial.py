@@ -43,7 +43,7 @@ def test_a_short_notice_is_refused_and_a_devnet_leaves_time_for_the_whole_trial(
     assert drafted.returncode == 1 and "too short for a full trial" in drafted.stderr
     assert not (devnet.folder / "motion").exists()
 
-    devnet.run("devnet", "upgrade", "--dir=net", "--code", code, "--items-per-block=1")
+    devnet.schedule("--code", code, "--items-per-block=1")
     chain = eventually("its end", lambda: not (chain := devnet.run("upgrade", "status"))["pending"] and chain)
     upgrade = chain["ended"]["upgrade"]
     assert chain["ended"]["ending"] == "enacted"

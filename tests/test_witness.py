@@ -226,12 +226,12 @@ def test_vouching_for_a_running_backup_fails_if_its_witness_or_a_follower_knows_
     api = follower(devnet, devnet.folder / "follower")
     machines.start(devnet.folder / "follower")
     goes_on(devnet.apis)
-    devnet.run("devnet", "down", "--dir=net")
+    devnet.down()
     backups = [shutil.copytree(home, devnet.folder / home.name) for home in devnet.homes]
-    devnet.run("devnet", "up", "--dir=net")
+    devnet.up()
     height = goes_on(devnet.apis)
     eventually("the follower's blocks", lambda: node(f"http://{api}").get("applied_height", 0) >= height)
-    devnet.run("devnet", "down", "--dir=net")
+    devnet.down()
 
     machines.start(backups[3])
     eventually("its API", lambda: node(devnet.apis[3]))
@@ -282,7 +282,7 @@ def test_a_clients_checkpoint_stops_vouching_for_a_backup_even_after_a_restart(d
     query = ["query", '{"account":{"account":"nobody"}}', "--seen", devnet.folder / "seen", "--node"]
     attempt(*query, devnet.apis[1])
     assert (devnet.folder / "seen").exists()
-    devnet.run("devnet", "down", "--dir=net")
+    devnet.down()
     machines.reboot(backup)
     machines.start(backup)
     eventually("its state", lambda: node(api).get("applied_height"))
@@ -304,7 +304,7 @@ def test_a_follower_without_upstream_is_a_witness_and_a_missing_memory_is_report
     machines.reboot(home)
     machines.start(home)
     goes_on(devnet.apis)
-    devnet.run("devnet", "down", "--dir=net")
+    devnet.down()
     for validator in devnet.homes:
         name_witness(validator, home, f"http://{api}")
     machines.start(*devnet.homes)
@@ -368,11 +368,11 @@ def test_slips_in_a_founding_need_no_vouching_and_it_cannot_be_repeated(tmp_path
 def test_a_quorum_that_was_moved_goes_on_once_operators_release_and_vouch(devnet, machines):
     goes_on(devnet.apis)
     assert machines.node("release", devnet.homes[0]).returncode == 1, "it runs"
-    devnet.run("devnet", "down", "--dir=net")
+    devnet.down()
     backup = shutil.copytree(devnet.homes[0], devnet.folder / "backup")
-    devnet.run("devnet", "up", "--dir=net")
+    devnet.up()
     height = goes_on(devnet.apis)
-    devnet.run("devnet", "down", "--dir=net")
+    devnet.down()
     assert machines.node("vouch", backup).returncode == 1, "the witness knows a later vote"
 
     old, apis = devnet.homes[:3], devnet.apis[:3]
@@ -430,7 +430,7 @@ def test_homes_made_from_their_keys_get_no_mark_from_a_recovery_until_their_oper
     devnet, machines
 ):
     goes_on(devnet.apis)
-    devnet.run("devnet", "down", "--dir=net")
+    devnet.down()
     lost = shutil.ignore_patterns("witness.json", "consensus")
     new = [shutil.copytree(home, devnet.folder / home.name, ignore=lost) for home in devnet.homes]
     for home in new:
@@ -455,14 +455,14 @@ def test_homes_made_from_their_keys_get_no_mark_from_a_recovery_until_their_oper
 
 def test_all_resume_although_their_stored_join_numbers_are_damaged(devnet):
     height = devnet.status_when("a block", lambda status: status["height"])["height"]
-    devnet.run("devnet", "down", "--dir=net")
+    devnet.down()
     files = list(devnet.folder.glob("net/node*/consensus/*-joins/*"))
     assert len(files) >= len(devnet.homes)
     for file in files:
         content = bytearray(file.read_bytes())
         content[len(content) // 2] ^= 1
         file.write_bytes(content)
-    devnet.run("devnet", "up", "--dir=net")
+    devnet.up()
     devnet.status_when("more blocks", lambda status: status["height"] > height + 5)
 
 

@@ -7,13 +7,12 @@ import shutil
 import signal
 import subprocess
 import sys
-import time
-import urllib.parse
-import urllib.request
 from collections.abc import Callable, Iterable, Iterator
 from itertools import count
 from pathlib import Path
 from typing import Any
+
+from driver import Folder, poll, request
 
 VALIDATORS = 4
 STALL_SECONDS = 120
@@ -63,9 +62,8 @@ class Network:
             sys.exit(f"cannot limit memory under {parent}: {error}")
 
     def spawn(self, command: Iterable[object], cores: Iterable[int], **streams: Any) -> Process:
-        pin = ["taskset", "-c", ",".join(map(str, cores))]
         streams = {"stdout": subprocess.PIPE, "stderr": self.log, **streams}
-        process = subprocess.Popen([*pin, *map(str, command)], cwd=self.folder, **streams)
+        process = subprocess.Popen([*pin(cores), *map(str, command)], cwd=self.folder, **streams)
         self.cleanup.callback(process.wait)
         self.cleanup.callback(process.kill)
         return process
@@ -95,24 +93,25 @@ class Network:
     def call(self, line: str, *more: object, cores: Iterable[int] | None = None) -> Any:
         return self.finish(self.start(line, *more, cores=cores or os.sched_getaffinity(0)))
 
+    def on(self, cores: Iterable[int]) -> Folder:
+        """Gives the devnet's commands, on some cores."""
+        return Folder(self.folder, *pin(cores), self.binary)
+
     def take_genesis(self, folder: Path | None, accounts: int) -> None:
         """Uses a genesis folder, or else makes one with so many accounts."""
         if folder:
             (self.folder / "genesis").symlink_to(folder.resolve())
         else:
-            self.call(f"genesis generate --profile standin --accounts {accounts} --out genesis")
+            self.on(os.sched_getaffinity(0)).generate(accounts)
 
     def found(self) -> None:
         """Writes the validators' homes."""
         # A devnet sizes its threads by the cores that it sees.
-        cores = [core for own in self.validator_cores for core in own]
-        nodes = self.call(
-            f"devnet up --dir net --genesis genesis --block-time {self.block_time} --validators",
-            len(self.validator_cores),
-            *(["--capacity", self.capacity] if self.capacity else []),
-            cores=cores,
-        )["nodes"]
-        self.call("devnet down --dir net")
+        devnet = self.on(core for own in self.validator_cores for core in own)
+        plan = [f"--block-time={self.block_time}", f"--validators={len(self.validator_cores)}"]
+        plan += [f"--capacity={self.capacity}"] if self.capacity else []
+        nodes = devnet.up("--genesis=genesis", *plan)["nodes"]
+        devnet.down()
         os.sync()
         self.apis, self.homes = [node["api"] for node in nodes], [Path(node["home"]) for node in nodes]
 
@@ -132,7 +131,7 @@ class Network:
 
     def authorize(self, code: Path, *options: str) -> int:
         """Schedules an upgrade, and gives its height."""
-        return int(self.finish(self.start("devnet upgrade --dir net --code", code, *options))["height"])
+        return int(self.on(self.client_cores).schedule("--code", code, *options)["height"])
 
     def migrate(self, code: Path, rate: int) -> tuple[Any, list[dict[str, int]]]:
         """Upgrades under load until the sweep ends. Gives the load's report, and a sample for each block."""
@@ -175,6 +174,10 @@ class Network:
         )
 
 
+def pin(cores: Iterable[int]) -> list[str]:
+    return ["taskset", "-c", ",".join(map(str, cores))]
+
+
 def failed_checks(report: Any, audit: Any) -> list[str]:
     return [
         *(f"{problem['check']}: {problem['detail']}" for problem in report["problems"]),
@@ -189,23 +192,21 @@ def peak_disk(samples: list[dict[str, int]], enactment_height: int) -> int:
 
 
 def get(url: str, body: bytes | None = None) -> Any:
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    token = urllib.parse.urlsplit(url).password
-    headers = {"Authorization": f"Bearer {token}"} if token else {}
-    request = urllib.request.Request(url.replace(f":{token}@", ""), body, headers)
-    with direct.open(request, timeout=30) as answer:
-        return json.load(answer)
+    return json.loads(request(url, body))
 
 
 def wait(url: str, is_ready: Callable[[Any], object] = bool) -> Any:
     """The first answer that is ready. A node that is away or refuses is asked again."""
-    deadline = time.monotonic() + STALL_SECONDS
-    while time.monotonic() < deadline:
+
+    def look() -> list[Any]:
         with contextlib.suppress(OSError):
             if is_ready(answer := get(url)):
-                return answer
-        time.sleep(0.2)
-    sys.exit(f"the chain made no progress for {STALL_SECONDS} s")
+                return [answer]
+        return []
+
+    return (poll(look, STALL_SECONDS, 0.2) or sys.exit(f"the chain made no progress for {STALL_SECONDS} s"))[
+        0
+    ]
 
 
 def folder_bytes(folder: Path) -> int:

@@ -11,6 +11,8 @@ import time
 from itertools import pairwise
 from pathlib import Path
 
+from driver import Folder, attempt
+
 GROWTH = Path(__file__).resolve().parent.parent / "growth.py"
 SETTLING_SECONDS = 12
 
@@ -19,24 +21,19 @@ def measure(program: Path, validators: int, seconds: int, folder: Path) -> tuple
     """Gives the median validator's milliseconds of processor time and kilobytes sent, for one block."""
     os.environ.update(MIMALLOC_ALLOW_THP="0")
 
-    def start(line: str) -> subprocess.Popen[bytes]:
-        command = [str(program), "--json", *line.split()]
-        return subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
-
-    start("genesis generate --profile standin --accounts 20000 --seed 1 --out genesis").communicate()
+    commands = Folder(folder, program)
+    commands.generate(20000, "--seed=1")
     try:
-        started = start(f"devnet up --dir net --genesis genesis --cores 2 --validators {validators}")
-        manifest = json.loads(started.communicate()[0])
-        if started.returncode:
-            sys.exit(f"the network did not start: {manifest}")
+        manifest = commands.up("--genesis=genesis", "--cores=2", f"--validators={validators}")
         apis = [node["api"] for node in manifest["nodes"]]
         traffic = f"--rate 50 --duration {SETTLING_SECONDS + seconds}s --node {','.join(apis[:10])}"
-        load = start(f"load --keys genesis --snapshot genesis {traffic}")
+        command = [str(program), *f"--json load --keys genesis --snapshot genesis {traffic}".split()]
+        load = subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         time.sleep(SETTLING_SECONDS)
         table = subprocess.check_output([sys.executable, GROWTH, f"--seconds={seconds}", *apis], text=True)
         report = json.loads(load.communicate()[0])
     finally:
-        start("devnet down --dir net").communicate()
+        attempt([program, "devnet", "down", "--dir=net"], cwd=folder)
     medians = {line[:22].strip(): float(line.split()[-2]) for line in table.splitlines()[2:]}
     failed = [problem["check"] for problem in report["problems"]]
     print(table.splitlines()[0], medians, f"{report['writes']['final']} final, failed checks: {failed}")

@@ -11,7 +11,8 @@ import subprocess
 import tempfile
 from itertools import islice
 from pathlib import Path
-from typing import Any
+
+from driver import Folder
 
 HERE = Path(__file__).resolve().parent
 ROUTES = {
@@ -27,10 +28,6 @@ parser.add_argument("--accounts", type=int, default=10_000_000)
 parser.add_argument("--asked", type=int, default=100_000, help="how many of them are read, evenly spread")
 parser.add_argument("--seconds", type=int, default=5)
 parser.add_argument("--forms", nargs="+", choices=ROUTES, default=list(ROUTES))
-
-
-def run(options: argparse.Namespace, *arguments: object) -> Any:
-    return json.loads(subprocess.check_output([options.program, "--json", *map(str, arguments)]))
 
 
 def write_sample(options: argparse.Namespace, folder: Path) -> str:
@@ -57,33 +54,23 @@ def main(options: argparse.Namespace, folder: Path) -> None:
     *others, core = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, others)
     os.environ["STEPWISE_REQUESTS_PER_SECOND"] = "1000000"
-    genesis, net = folder / "genesis", folder / "net"
-    run(
-        options,
-        "genesis",
-        "generate",
-        "--profile=standin",
-        "--accounts",
-        options.accounts,
-        "--seed=1",
-        "--out",
-        genesis,
-    )
+    commands = Folder(folder, options.program.resolve())
+    commands.generate(options.accounts, "--seed=1")
     query = write_sample(options, folder)
-    devnet = run(options, "devnet", "up", "--dir", net, "--genesis", genesis, "--cores=1")
+    devnet = commands.up("--genesis=genesis", "--cores=1")
     try:
         node, urls = devnet["nodes"][0], ",".join(it["api"] for it in devnet["nodes"])
         subprocess.run(["taskset", "-acp", str(core), str(node["pid"])], check=True, capture_output=True)
         for form in options.forms:
             asked = ["--form", form] if "?" in ROUTES[form] else []
-            run(options, "proof", "get", query, "--chain-id", devnet["chain_id"], "--node", urls, *asked)
+            commands.run("proof", "get", query, "--chain-id", devnet["chain_id"], "--node", urls, *asked)
             measure(node["api"] + ROUTES[form], folder / "sample", 1)
             print(
                 f"{form}: {measure(node['api'] + ROUTES[form], folder / 'sample', options.seconds)}",
                 flush=True,
             )
     finally:
-        run(options, "devnet", "down", "--dir", net)
+        commands.down()
 
 
 if __name__ == "__main__":

@@ -19,6 +19,7 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
+from driver import report
 from network import folder_bytes, get, wait
 
 PIECE_BYTES = 256 << 10
@@ -119,7 +120,7 @@ def measure(options: argparse.Namespace, cleanup: contextlib.ExitStack) -> dict[
         return [str(word) for word in (options.binary, "--json", *words, "--dir", folder)]
 
     def call(*words: object) -> Any:
-        return json.loads(subprocess.run(command(*words), check=True, stdout=subprocess.PIPE).stdout)
+        return report(command(*words))
 
     def start(line: list[str], **streams: Any) -> None:
         process = subprocess.Popen(line, **{"stdout": subprocess.DEVNULL, **streams})

@@ -19,6 +19,8 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
+from driver import poll
+
 GIANT = "DE77100000000000000000"
 BLOCK_TIME = "2s"
 REQUESTS = 300
@@ -236,12 +238,12 @@ def is_listening(api: str) -> bool:
 
 def until(holds: Callable[[], object]) -> None:
     """Waits for a condition. A node that is away or refuses has not met it."""
-    deadline = time.monotonic() + HANG_SECONDS
-    while time.monotonic() < deadline:
+
+    def look() -> object:
         try:
-            if holds():
-                return
+            return holds()
         except ConnectionError:
-            pass
-        time.sleep(0.05)
-    sys.exit(f"gave up after {HANG_SECONDS} s")
+            return None
+
+    if not poll(look, HANG_SECONDS, 0.05):
+        sys.exit(f"gave up after {HANG_SECONDS} s")

@@ -7,10 +7,9 @@ import signal
 import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 import pytest
-from harness import HANG_SECONDS, RUNTIMES, Devnet, eventually
+from harness import HANG_SECONDS, RUNTIMES, Devnet, eventually, frozen
 from stepwise_client import Client, Expired, Failed, Key, Rejected, Succeeded, Unknown, calls
 
 # Its 3,000 holds make it a large account in the fold, so requests on it have to wait.
@@ -107,15 +106,6 @@ def holds(client):
     return found
 
 
-@contextmanager
-def paused(pid):
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
-
-
 def upgrade_twice(devnet, bank, go_on):
     """Node 0 stays up for the operators. The bank does not know it, and loses nodes 1 and 2 in turn."""
 
@@ -139,10 +129,10 @@ def upgrade_twice(devnet, bank, go_on):
         issue = {"issue": {"currency": "USD", "to": payer, "amount": str(2**100 + 1)}}
         assert isinstance(bank.pay(json.dumps(issue)), Succeeded)
     bank.currencies.append("USD")
-    devnet.run("devnet", "up", "--dir=net")
+    devnet.up()
     finish()
     upgrade("marrow-v3.wasm", 3)
-    with paused(devnet.pids[2]):
+    with frozen(devnet.pids[2]):
         go_on()
     finish()
     go_on()

@@ -155,7 +155,11 @@ impl Network {
     }
 
     pub fn with_genesis(make: impl FnOnce(&Path)) -> Self {
-        let mut network = Self { folder: tempfile::tempdir().unwrap(), manifest: Value::Null };
+        Self::in_folder(tempfile::tempdir().unwrap(), make)
+    }
+
+    pub fn in_folder(folder: TempDir, make: impl FnOnce(&Path)) -> Self {
+        let mut network = Self { folder, manifest: Value::Null };
         make(network.path());
         network.manifest =
             network.run(&format!("devnet up --dir net --genesis genesis --block-time {BLOCK_TIME}"));

@@ -146,8 +146,9 @@ fn resume(version: &str) -> Network {
     resume_with(version, "keep_protocol = true\n")
 }
 
+/// It runs on the build's disk, where a sync is real. CI may keep the other tests' folders in memory.
 fn resume_with(version: &str, settings: &str) -> Network {
-    Network::with_genesis(|dir| {
+    Network::in_folder(tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), |dir| {
         unpack(version, dir);
         move_to_free_ports(dir, settings);
         give_own_memory(dir);

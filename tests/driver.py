@@ -1,0 +1,1 @@
+../scripts/benchmarks/driver.py
