@@ -162,6 +162,15 @@ def learn_of_a_loss(client, nodes):
         client.feed("901.0")
 
 
+@pytest.mark.parametrize("nodes", [4], indirect=True)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the highest height that any node claims stays")
+def test_known_issue_one_liar_keeps_no_client_at_a_lost_height(nodes):
+    client = connect(nodes, min_height=900)
+    nodes[0].height = 900
+    learn_of_a_loss(client, nodes)
+    assert client.height == 200
+
+
 @pytest.mark.parametrize("lost_height", [0, 900])
 def test_a_client_reads_its_own_payment_after_a_loss_though_the_node_that_showed_it_is_down(
     nodes, lost_height

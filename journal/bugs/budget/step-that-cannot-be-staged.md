@@ -21,4 +21,4 @@ From protocol 6 on a new index or sum [leaves no runs to delete](../../decisions
 
 **Cost.** The retry may begin a block after the repair.
 
-**Tests.** `a_very_expensive_retry_of_parked_items_fits_the_budget` and `the_retry_of_parked_items_is_staged`. What is left is `known_issue_a_very_dear_step_that_deletes_an_index_fits_the_budget`.
+**Tests.** `a_very_expensive_retry_of_parked_items_fits_the_budget` and `the_retry_of_parked_items_is_staged`. What is left is `known_issue_a_very_dear_step_that_deletes_an_index_fits_the_budget`, and on protocol 6 `known_issue_a_very_dear_step_that_deletes_a_retired_index_fits_the_budget`.

@@ -12,7 +12,7 @@
 ## What no check can find
 
 **A new rule (K105).** Take rules that ignore a cap above some size, with examples that have only small caps. One author meant that, and another did not. Both hand in the same module and the same file, and need opposite verdicts.
-`known_issue_a_new_rule_that_is_wrong_where_no_example_goes_is_found` has those rules.
+That is [a stated limit](../../../docs/concepts/limits.md#for-upgrades), and `a_new_rule_that_is_wrong_is_found_only_where_an_example_goes` has those rules.
 
 **A merge (K109).** A conversion gave 10 for 100, and the field is now 15. If a call added 5, it must become 105. If a call set it, it must stay. The three versions are the same, and nothing but the module says what a call means.
 `a_field_that_a_call_may_have_set_to_its_wrong_value_is_not_overwritten` has [such a pair](../corrections/field-set-to-its-wrong-value.md). Money, invariants and every other field of a merged record are checked, so a wrong count fails: `a_module_that_would_subtract_it_twice_is_refused_and_fails_the_audit`.

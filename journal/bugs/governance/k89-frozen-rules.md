@@ -13,8 +13,4 @@ K102's wait of 20 s on a node of 0.6.0 is gone, with the code that served such n
 
 [The raise to protocol 6](../../decisions/protocol-raises-itself.md) ends K96, and K90 by holding the calls. K95 moves no money, as `a_huge_hold_fails_in_a_module_of_0_6_0_too_and_changes_nothing` shows, and only an upgrade may change an authorized module's error.
 
-Each other fault has a test that is expected to fail:
-
-| Id | `known_issue_` followed by |
-|---|---|
-| K102 | `a_cancellation_that_is_signed_before_the_lock_height_stops_its_upgrade` |
+K102 is [a stated limit](../../../docs/concepts/limits.md#for-upgrades), which `a_cancellation_counts_only_if_it_is_in_a_block_by_the_lock_height` tests.

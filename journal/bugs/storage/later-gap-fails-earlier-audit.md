@@ -10,4 +10,4 @@
 
 **Test.** `no_audit_rests_on_the_seals_of_validators_that_it_knows_to_have_left`.
 
-**Open.** That upgrade cannot be audited from the whole archive: `known_issue_an_upgrade_is_audited_before_a_gap_and_a_change_of_validators`. A copy without the files of blocks after the gap can, if nobody has gathered the former keys.
+**A stated limit.** That upgrade cannot be audited from the whole archive. A copy without the files of blocks after the gap can, if nobody has gathered the former keys. The last test of `verify/tests/gaps.rs` shows both.

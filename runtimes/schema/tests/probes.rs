@@ -135,11 +135,20 @@ fn an_invariant_that_leaves_a_value_open_stands_in_for_no_example() {
     assert_eq!(problems_as_new(&stated, Rules::Right), ["invariant.header.spent-weak"]);
 }
 
+/// A stated limit. Two authors may hand in these rules and examples, and only one has meant them.
 #[test]
-#[should_panic(expected = "known issue: a wrong new rule passes")]
-fn known_issue_a_new_rule_that_is_wrong_where_no_example_goes_is_found() {
-    let [right, wrong] = [Rules::Right, Rules::IgnoresHighCaps].map(|it| problems_as_new(EXAMPLES, it));
-    assert_ne!(right, wrong, "known issue: a wrong new rule passes");
+fn a_new_rule_that_is_wrong_is_found_only_where_an_example_goes() {
+    let verdicts =
+        |stated: &str| [Rules::Right, Rules::IgnoresHighCaps].map(|it| problems_as_new(stated, it));
+    let [right, wrong] = verdicts(EXAMPLES);
+    assert_eq!(right, wrong);
+    let [right, wrong] = verdicts(&format!(
+        r#"{EXAMPLES} examples.high.steps = [
+          {{ signer = "ann", call = '{{"set_cap": {{"account": "ann", "amount": 200}}}}' }},
+          {{ query = '{{"left": "ann"}}', answer = "200" }}]"#
+    ));
+    let fails = |kinds: &[String]| kinds.iter().any(|kind| kind.starts_with("example.high"));
+    assert!(fails(&wrong) && !fails(&right), "{right:?} {wrong:?}");
 }
 
 #[test]

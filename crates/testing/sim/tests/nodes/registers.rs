@@ -26,8 +26,8 @@ struct Story {
     counts: [u32; 2],
 }
 
-fn genesis(code: &[u8]) -> (TempDir, Snapshot) {
-    let (dir, (_, plain)) = (TempDir::new().unwrap(), genesis_of(0, 20_000_000, 50_000));
+pub fn genesis(code: &[u8], step_weight: u64) -> (TempDir, Snapshot) {
+    let (dir, (_, plain)) = (TempDir::new().unwrap(), genesis_of(0, 20_000_000, step_weight));
     let (writer, genesis) = (
         Snapshot::create(dir.path()).unwrap(),
         Genesis { code_hash: Hash::of(code), ..plain.genesis().clone() },
@@ -36,6 +36,14 @@ fn genesis(code: &[u8]) -> (TempDir, Snapshot) {
     writer.finish(&state).unwrap();
     let snapshot = Snapshot::open(dir.path(), RUNTIMES.clone()).unwrap();
     (dir, snapshot)
+}
+
+/// Opens the accounts, with their holds.
+pub async fn open(cluster: &mut Cluster) {
+    for calls in opening().chunks(ACCOUNTS as usize) {
+        send(cluster, calls).await;
+        cluster.pass(3 * BLOCK_TIME).await;
+    }
 }
 
 async fn send(cluster: &mut Cluster, calls: &[Value]) {
@@ -116,11 +124,8 @@ fn play(seed: u64) -> [u32; 2] {
         (Tally::new(1, &[BY_OWNER, POSITION][..(seed % 3) as usize]), ChaCha8Rng::seed_from_u64(seed));
     let mut story =
         Story { models: vec![Model::new(first.clone())], proposed: BTreeMap::new(), counts: [0; 2] };
-    simulate_from(genesis(&first.code()), Protocol::newest(), 4, seed, async |cluster| {
-        for calls in opening().chunks(ACCOUNTS as usize) {
-            send(cluster, calls).await;
-            cluster.pass(3 * BLOCK_TIME).await;
-        }
+    simulate_from(genesis(&first.code(), 50_000), Protocol::newest(), 4, seed, async |cluster| {
+        open(cluster).await;
         let mut down = None;
         for round in 0.. {
             story.follow(cluster).await;

@@ -2,6 +2,7 @@
 
 mod easing;
 mod expensive_steps;
+mod filing;
 mod liars;
 mod overruns;
 mod prepared;
