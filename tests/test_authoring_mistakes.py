@@ -8,6 +8,8 @@ import pytest
 from authoring import apply, cargo_test, diffs, replace
 from harness import RUNTIMES, attempt, stepwise
 
+pytestmark = pytest.mark.offline
+
 
 @pytest.fixture(scope="module")
 def rekeyed(tmp_path_factory):

@@ -3,7 +3,7 @@
 import pytest
 from stepwise_client import calls, read_payments
 
-pytestmark = pytest.mark.mocked
+pytestmark = pytest.mark.offline
 
 
 def read(folder, text, encoding="utf-8", **options):

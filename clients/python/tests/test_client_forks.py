@@ -13,7 +13,7 @@ from stepwise_client import (
     Refused,
 )
 
-pytestmark = pytest.mark.mocked
+pytestmark = pytest.mark.offline
 
 nodes = pytest.fixture(mock_nodes, name="nodes")
 

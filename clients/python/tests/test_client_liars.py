@@ -13,7 +13,7 @@ from mock_client import KEY, QUERY, connect, mock_nodes, payment
 from stepwise_client import Client, Refused, Succeeded, Unavailable
 from stepwise_client.exchange import exchange
 
-pytestmark = pytest.mark.mocked
+pytestmark = pytest.mark.offline
 
 nodes = pytest.fixture(mock_nodes, name="nodes")
 

@@ -17,7 +17,7 @@ from stepwise_client import (
     calls,
 )
 
-pytestmark = pytest.mark.mocked
+pytestmark = pytest.mark.offline
 
 nodes = pytest.fixture(mock_nodes, name="nodes")
 

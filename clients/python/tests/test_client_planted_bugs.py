@@ -7,7 +7,7 @@ import sys
 import pytest
 from harness import HANG_SECONDS, ROOT
 
-pytestmark = pytest.mark.mocked
+pytestmark = pytest.mark.offline
 
 CLIENT = ROOT / "clients/python"
 

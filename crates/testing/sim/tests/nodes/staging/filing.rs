@@ -42,7 +42,6 @@ fn longest_filing(first: Tally, next: Tally, items: Option<u64>, is_timed: fn(u6
             if migration.is_filing() && migration.filing.as_ref().is_some_and(|it| is_timed(it.waiting)) {
                 cluster.until("timed", || cluster.node(0).work(parent + 1).is_some()).await;
                 let work = cluster.node(0).work(parent + 1).unwrap();
-                eprintln!("{parent} {:?} {work:?}", migration.filing);
                 longest = Some(work.total() + work.recovery).max(longest);
             }
         }
