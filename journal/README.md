@@ -70,6 +70,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [where-marks-are-kept.md](decisions/where-marks-are-kept.md) | Where marks are kept, and how operators handle them |
 | [one-simulator.md](decisions/one-simulator.md) | One simulator, and seeded disasters on whole nodes |
 | [ci-in-lanes.md](decisions/ci-in-lanes.md) | CI in lanes |
+| [limits-and-expected-failures.md](decisions/limits-and-expected-failures.md) | Which expected failures are limits |
 | [last-gaps-in-marks.md](decisions/last-gaps-in-marks.md) | Three gaps that marks left open |
 | [pool-rules.md](decisions/pool-rules.md) | The pool in six rules |
 | [damaged-staged-files.md](decisions/damaged-staged-files.md) | Damaged staged files, and heavy blocks without a stager |

@@ -35,3 +35,29 @@ This is one run with an empty build folder and the downloads cached. Seeded simu
 | `scripts/test-outside` | 593 | 909 |
 
 The fuzzer's build took 343 s after the modules. It compiles Cranelift again, for a reason that was not found. `tests/test_authoring.py` bounds the last step, since its tests share one build folder and so one worker.
+
+## For 0.9.0: from 39 minutes towards 30
+
+CI took 2,328 s on 32 cores. The logs of one warm run, with each Rust test's time and the 25 slowest of Python's, showed that it mostly waited for stragglers. More networks at once would have been quickest, but that had made tests fail before, so there are still six in Rust and seven in Python.
+
+| Where the time went | Change | Gain |
+|---|---|---|
+| A simulation of 218 s started last, so the libraries took 685 s for 515 s of work on each core | Three priorities, longest first | 148 s |
+| The program's two longest tests started late, and its tests took 603 s for 451 s of work in each place | The same | Up to 140 s, beside the libraries' |
+| The runtimes' tests were compiled after the libraries' had ended, while no network ran | They run beside Python's | About 100 s |
+| A test that waits for 300 s started last, and ran alone | The 215 tests that start no node have three workers of their own, on the computing cores | About 380 s |
+| The authoring tests took about 900 s on one worker | Two files, each with a build folder. One starts no node | About 70 s, and no bound of 900 s |
+| The tests of the package waited 340 s for the fuzzer's lock on the build folder | On a large machine the fuzzer has its own folder, and is built early at the lowest priority | About 45 s |
+
+**These gains are computed, and not timed.** For Rust, the logged times were replayed through the scheduler's rule. That gives the old 685 s exactly for the libraries, but 506 s where the program took 603. Python's are sums of its slowest tests over seven workers. Together they predict about 28 minutes.
+
+The fuzzer compiles Cranelift again because `wasm-smith` turns on a feature of `arbitrary`, which Cranelift uses too.
+
+| Not chosen | Why |
+|---|---|
+| No barrier between the suites: one chain of networks, and one of computing | It gains at most 70 s. But `cargo build -p stepwise` would then run beside the Rust tests' nodes, and replace their program whenever its features differ from the workspace's |
+| A shorter wait in the test of 300 s | A client that believes the liar only after a while would pass |
+| A lane of its own for the networks on disk | With one place it ends last, and with two there are seven networks. So those tests choose their folder themselves |
+| A `--quick` without the long searches | It would need a list of about 100 tests to fit two cores |
+
+**One lane on a disk.** The 20 tests of released data kill and restart networks in mid-migration, and judge no time. They now run on the build's disk on every machine.

@@ -6,7 +6,7 @@ This goes with [the list of tests](restored-tests.md).
 
 | Change to CI | State |
 |---|---|
-| Tests' homes are in memory | **Not restored** on a large machine. It hid the flush below |
+| Tests' homes are in memory | **Restored only for [the networks of released data](ci-in-lanes.md)** on a large machine. It hid the flush below |
 | Six networks of the Rust tests at once, down from 13 | **Not restored.** Lapses and late waking, which more load had shown, are fixed or have tests of their own |
 | No test of real processes judges the budget | **Not restored.** Such a test depends on the machine. `.ci/budget` still has no fault, and CI does not run it |
 | Two threads for each library test | **Not restored.** It is not known to hide a bug |
