@@ -36,11 +36,10 @@ def test_the_guide_works_as_written(folder):
     assert report["rehearsal"]["writes"]["final"] > 0 == report["rehearsal"]["writes"]["failed"]
 
 
-def test_the_upgrade_after_the_guides_has_a_way_back(folder, tmp_path, env):  # noqa: F811
+def test_the_upgrade_after_the_guides_has_a_way_back(folder, tmp_path, env):
     project = shutil.copytree(folder / "clearing", tmp_path / "clearing")
-    own = env | {"CARGO_TARGET_DIR": env["CARGO_TARGET_DIR"] + "-own-ledger"}
-    stepwise("runtime", "next", "--name=clearing-3", cwd=project, env=own)
-    stepwise("runtime", "build", cwd=project, env=own)
+    stepwise("runtime", "next", "--name=clearing-3", cwd=project, env=env)
+    stepwise("runtime", "build", cwd=project, env=env)
     checked = attempt(
         "runtime", "check", "dist/clearing-3.wasm", "--against=dist/clearing-2.wasm", cwd=project
     )
