@@ -51,7 +51,7 @@ A release that changes an existing one says so in its upgrade steps.
 | The 16-byte tag before each consensus message of a later term than the first. A moved validator's address has one too, on the roll call's channel | `consensus/src/network/terms.rs` |
 | Forwarded transactions and governance messages | `node/src/gossip/leaders.rs` |
 | The protocols that a binary has, on the governance link after four bytes `ff` | `node/src/protocols.rs` |
-| What a validator's trial has covered, on the same link after `feffffff` | `node/src/membership/coverage.rs` |
+| What a validator's trial has covered, on the same link after `feffffff` | `node/src/trials/coverage.rs` |
 | A pace report, and on the same link a validator's clock and its staged steps | `node/tests/golden.rs` |
 | Sync requests and responses, for changed pages, handovers, proposed recoveries and leave to stop too; state chunks | `chain/tests/chain/golden.rs`, `chain/tests/chain/epochs.rs`, `state/tests/suite/golden.rs`, `node/src/links/exchange.rs` |
 | Since 0.8.0, the sync requests 15 to 18: a seal with its recoveries, those who leave with a witness, the next block held, and the last block run. The responses 13 and 14 answer the last two | `chain/tests/chain/golden.rs` |

@@ -12,9 +12,10 @@
 //! | `life` | The latest durable state, and whether the node may serve it |
 //! | `voting`, `protocols`, `clock` | What consensus reports, which protocols peers have, and what time it is |
 //! | `blocks` | Runs the producer's jobs, commits blocks, and announces them |
+//! | `trials` | Tries a pending upgrade between blocks |
 //! | `pool` | Holds transactions and governance messages |
 //! | `driver`, `gossip` | Propose and verify for consensus, and move what waits to the leaders |
-//! | `recovery` | Reports on a stopped chain, and takes the operators' recovery |
+//! | `recovery` | Reports on a stopped chain, takes the operators' recovery, and discards damaged consensus storage |
 //! | `membership` | A validator's seat, peers, readiness and leave to stop |
 //! | `sync` | Opens the data, catches up, and answers peers that do |
 //! | `run` | One run, from the record of the last halt to the next |
@@ -51,6 +52,7 @@ mod protocols;
 mod recovery;
 mod run;
 mod sync;
+mod trials;
 mod voting;
 mod wiring;
 
@@ -58,7 +60,7 @@ pub use blocks::{SlowDisk, Staging};
 pub use env::MIN_FREE_BYTES;
 pub use health::{Failure, Health, PeerHealth, Refused, TransactionStatus, Unanswered, Unavailable};
 pub use links::{Reply, Upstream};
-pub use membership::{Staying, staging_notice_blocks, trial_notice_blocks, upgrade_kind};
+pub use membership::Staying;
 pub use memory::{available_memory_bytes, kernel_figure, memory_room_bytes, return_freed_memory_by};
 pub use node::Node;
 pub use priority::{TRIAL_THREAD, give_way_to_blocks};
@@ -69,4 +71,5 @@ pub use stepwise_host::Traffic;
 pub use stepwise_lifecycle::Halt;
 pub use stepwise_producer::{Work, pace::Limiter};
 pub use stepwise_trust::{Cut, Recovery, RecoveryFile, Testimony};
+pub use trials::{staging_notice_blocks, trial_notice_blocks, upgrade_kind};
 pub use wiring::{Role, Validator};

@@ -5,9 +5,9 @@ use crate::{
     clock::Clock,
     env::Env,
     links::decode,
-    membership::Coverages,
     pool::{BATCHES_PER_TICK, MESSAGE_BATCH, Messages, Owner, Pool},
     protocols::Protocols,
+    trials::Coverages,
     voting::Voting,
 };
 use borsh::BorshDeserialize;

@@ -1,9 +1,6 @@
 //! Prepares for an authorized upgrade, protocol or block time, and tells the chain whether this validator is ready.
 
-use super::{
-    leave::Leave,
-    trials::{Trials, try_repair},
-};
+use super::leave::Leave;
 use crate::{
     chain::Chain,
     env::{Env, MIN_FREE_BYTES},
@@ -11,6 +8,7 @@ use crate::{
     pool::Messages,
     priority::in_background,
     protocols::{Protocols, rosters},
+    trials::{Trials, try_repair},
 };
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 use stepwise_chain::Data;

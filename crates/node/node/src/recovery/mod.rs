@@ -2,6 +2,7 @@
 
 mod adopt;
 mod claims;
+mod cure;
 mod files;
 mod losses;
 mod seals;
@@ -10,6 +11,7 @@ mod testimony;
 
 pub use adopt::Recoveries;
 pub use claims::Claims;
+pub use cure::Cure;
 pub use files::RecoveryFiles;
 pub use losses::Losses;
 pub use seals::Seals;

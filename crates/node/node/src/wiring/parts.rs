@@ -8,12 +8,13 @@ use crate::{
     env::Env,
     gossip::{Forwarder, Relay, Reports},
     life::Life,
-    membership::{Coverages, Cure, Laggards, Leave, Preparation, Roster, Seating, Trials},
+    membership::{Laggards, Leave, Preparation, Roster, Seating},
     pool::{Keeper, Messages, Pool},
     protocols::Protocols,
-    recovery::{Losses, Recoveries, RecoveryFiles, Seals, Stranded, Testifier},
+    recovery::{Cure, Losses, Recoveries, RecoveryFiles, Seals, Stranded, Testifier},
     run::{Damage, Runner},
     sync::{Answerer, Backlog, CatchUp, Opener, Tips},
+    trials::{Coverages, Trials},
     voting::Voting,
 };
 use std::sync::Arc;

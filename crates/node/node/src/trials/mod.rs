@@ -1,6 +1,13 @@
 //! Runs the full trial and the shadow run of a pending upgrade, between blocks.
 
-use super::coverage::Coverages;
+mod coverage;
+
+pub use coverage::Coverages;
+pub use stepwise_trial::notice::{
+    blocks_for_trial as trial_notice_blocks, blocks_for_usual as staging_notice_blocks,
+    kind_of as upgrade_kind,
+};
+
 use crate::{blocks::Jobs, chain::Chain, env::Env, life::Life, priority::on_trial_threads};
 use parking_lot::Mutex;
 use std::{

@@ -1,6 +1,7 @@
 //! Removes consensus storage that keeps making the library panic.
 
-use crate::{clock::Clock, env::Env, life::Life, recovery::Testifier};
+use super::Testifier;
+use crate::{clock::Clock, env::Env, life::Life};
 use std::{sync::Arc, time::Duration};
 use stepwise_chain::{Data, Error, Result};
 use stepwise_consensus::{Discard, Network};
