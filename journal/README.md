@@ -132,6 +132,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [access-log.md](decisions/access-log.md) | Log one line for each client, route and second, in three files with bounds of their own |
 | [fewer-things-to-learn.md](decisions/fewer-things-to-learn.md) | Group the help by reader, issue certificates, name a slow witness, and give three words one meaning each |
 | [one-command-for-an-upgrade.md](decisions/one-command-for-an-upgrade.md) | Carry out the runbook from a folder of steps that are safe to repeat |
+| [simpler-code.md](decisions/simpler-code.md) | Name state by what it is, keep the limits on callers in one module, and keep the guards for old protocols |
 
 ## Measurements
 
