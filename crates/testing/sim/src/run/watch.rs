@@ -292,6 +292,11 @@ impl Watch {
         self.halt.is_some()
     }
 
+    /// Whether its damaged consensus storage has ended the last process, and this one has not voted yet.
+    pub fn is_kept_out_by_panics(&self) -> bool {
+        self.had_damaged_votes && self.panics > 0 && self.voting_from.is_none()
+    }
+
     /// Whether it has halted because it found its data damaged.
     pub fn has_found_damage(&self) -> bool {
         matches!(self.halt, Some(Halt::Fault { damaged: true, .. }))
