@@ -55,21 +55,24 @@ pub(crate) fn in_background<T: Send>(work: impl FnOnce() -> T + Send) -> T {
 ///
 /// They are as low as the API's, and no lower. At idle priority a flood of reads or another process would starve them.
 /// A panic ends only the work: every validator would meet it, in code that may never be enacted.
-pub(crate) fn on_staging_threads(work: impl FnOnce() + Send) -> Duration {
-    static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+/// Work that `is_awaited` by a block keeps a block's priority. It still needs threads of its own, since they stop for blocks.
+pub(crate) fn on_staging_threads(is_awaited: bool, work: impl FnOnce() + Send) -> Duration {
+    fn pool(gives_way: bool) -> ThreadPool {
         let builder = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
-        let builder = builder.thread_name(|_| "staging".to_owned()).start_handler(|_| {
-            give_way_to_blocks();
+        let builder = builder.thread_name(|_| "staging".to_owned()).start_handler(move |_| {
+            gives_way.then(give_way_to_blocks);
             panics::mark_helper();
         });
         builder.build().expect("cannot start the threads for staging")
-    });
+    }
+    static USUAL: LazyLock<ThreadPool> = LazyLock::new(|| pool(true));
+    static AWAITED: LazyLock<ThreadPool> = LazyLock::new(|| pool(false));
     if is_simulating() {
         work();
         return Duration::ZERO;
     }
     // The work has noted that it did not end.
-    timed_on(&POOL, || drop(panics::contain(work))).1
+    timed_on(if is_awaited { &AWAITED } else { &USUAL }, || drop(panics::contain(work))).1
 }
 
 /// Runs `work` on a pool, and also gives the processor time that its threads took meanwhile.

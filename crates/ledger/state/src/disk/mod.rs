@@ -156,4 +156,9 @@ pub trait DiskFile: Send + Sync {
 
     /// A hint that these bytes will hardly be read again, so the memory that caches them can be reused.
     fn uncache(&self, _offset: u64, _length: u64) {}
+
+    /// The same for the file's first bytes, without waiting. The kernel takes about 150 ms to drop a gigabyte.
+    fn uncache_later(&self, length: u64) {
+        self.uncache(0, length);
+    }
 }

@@ -16,13 +16,23 @@ use {
         fs::{Advice, fadvise, sendfile},
         io::{ReadWriteFlags, preadv2},
     },
-    std::num::NonZero,
+    std::{
+        num::NonZero,
+        sync::{
+            LazyLock,
+            mpsc::{SyncSender, sync_channel},
+        },
+    },
 };
 
 use super::{Disk, DiskFile, DiskLock, Unreadable};
 
 /// Freeing a removed file of this size takes about a millisecond.
 const SLOW_CLOSE_BYTES: u64 = 8 << 20;
+
+/// The most files that wait to leave the kernel's cache. Each holds a descriptor.
+#[cfg(target_os = "linux")]
+const WAITING_FILES: usize = 128;
 
 /// The most syncs that are under way for one caller.
 const SYNCING_THREADS: usize = 8;
@@ -278,6 +288,20 @@ impl DiskFile for OsFile {
     #[cfg(target_os = "linux")]
     fn uncache(&self, offset: u64, length: u64) {
         let _ = fadvise(self.file(), offset, NonZero::new(length), Advice::DontNeed);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn uncache_later(&self, length: u64) {
+        static QUEUE: LazyLock<SyncSender<(File, u64)>> = LazyLock::new(|| {
+            let (queue, files) = sync_channel::<(File, u64)>(WAITING_FILES);
+            let uncache = |(file, length)| _ = fadvise(file, 0, NonZero::new(length), Advice::DontNeed);
+            let _ =
+                thread::Builder::new().name("uncache".into()).spawn(move || files.iter().for_each(uncache));
+            queue
+        });
+        if !self.file().try_clone().is_ok_and(|file| QUEUE.try_send((file, length)).is_ok()) {
+            self.uncache(0, length);
+        }
     }
 }
 

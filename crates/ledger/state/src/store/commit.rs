@@ -154,7 +154,7 @@ impl Store {
             // memory back, and writing to that costs ten times as much. A sweep empties a segment of
             // pages from its start.
             if segment.usage.live == 0 || !segment.has_only_branches && change <= -SWEPT_BYTES {
-                segment.file.uncache(0, (segment.usage.size - segment.usage.live).into());
+                segment.file.uncache_later((segment.usage.size - segment.usage.live).into());
             }
         }
         Ok(written)

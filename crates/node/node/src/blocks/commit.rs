@@ -4,7 +4,7 @@ use super::{
     news::{News, NewsFeed},
     work::WorkLog,
 };
-use crate::{chain::Chain, env::Env, life::Life};
+use crate::{chain::Chain, env::Env, life::Life, priority::in_background};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use stepwise_engine::{Applied, State};
@@ -51,7 +51,10 @@ impl Commits {
             return None;
         }
         let (data, life) = (data.clone(), self.life.clone());
-        drop(self.env.host.blocking(move || data.checkpoint_if_due().map_err(|error| life.fault(error))));
+        // After a splice it reads all that was adopted, while the next blocks run.
+        let checkpoint =
+            move || in_background(|| data.checkpoint_if_due()).map_err(|error| life.fault(error));
+        drop(self.env.host.blocking(checkpoint));
         Some(announcing)
     }
 

@@ -122,6 +122,12 @@ impl Jobs {
         wait_while(&self.env.host, patience, || self.producer(Producer::is_busy)).await
     }
 
+    /// The same for work that can be put off, which also lets a block's wait for the stager pass.
+    pub async fn in_spare_time(&self, patience: Duration) {
+        let is_taken = || self.producer(|it| it.is_busy() || it.awaits_staging());
+        wait_while(&self.env.host, patience, is_taken).await
+    }
+
     /// Has a validator's pool wait while a block is run or committed, if the last one took over a third of the budget.
     /// It does not wait for a leader that builds, which still wants transactions. No block is sized for a follower.
     pub async fn after_large_block(&self) {
@@ -255,7 +261,7 @@ impl Machine for OnNode<'_> {
 
     fn in_background(&self, is_levelling: bool, work: &mut (dyn FnMut(GiveWay<'_>) + Send)) -> Duration {
         let Jobs { right_of_way, right_to_disk, .. } = self.jobs;
-        let spent = on_staging_threads(|| {
+        let spent = on_staging_threads(self.jobs.producer(Producer::awaits_staging), || {
             let rights = &[right_to_disk, right_of_way][is_levelling.into()..];
             work(&|| rights.iter().for_each(|it| drop(it.read())))
         });

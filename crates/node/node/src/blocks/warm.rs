@@ -26,7 +26,7 @@ const ROUND_PIECES: usize = 32;
 const ROUND_PAUSE: Duration = Duration::from_secs(1);
 
 /// The record cache and a block's buffers soon take this much of the heap, or a part of a small state's size.
-const HEAP_BYTES: u64 = 512 << 20;
+const HEAP_BYTES: u64 = 1 << 30;
 const STATE_PER_HEAP: u64 = 2;
 
 /// The heap goes on growing with caches, backlogs and migrations. This much beyond what is in use is touched after
@@ -248,7 +248,7 @@ impl Warmth {
     }
 
     async fn in_a_pause<T: Send + 'static>(&self, piece: impl FnOnce() -> T + Send + 'static) -> T {
-        self.jobs.between_blocks(self.env.short_patience()).await;
+        self.jobs.in_spare_time(self.env.short_patience()).await;
         self.env.host.blocking(piece).await
     }
 }

@@ -131,7 +131,7 @@ impl Trials {
             *trial = None;
             return None;
         }
-        self.jobs.between_blocks(self.env.block_time()).await;
+        self.jobs.in_spare_time(self.env.block_time()).await;
         let latest = self.states.lock().back().cloned()?;
         let (height, pending) = (latest.height(), latest.system().pending.clone()?);
         let log = self.log(&pending).unwrap_or_else(|| Log::new(&pending));

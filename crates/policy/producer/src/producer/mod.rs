@@ -189,6 +189,11 @@ impl Producer {
         self.running.is_some()
     }
 
+    /// Whether a block is waiting for the stager, whose work then counts against the budget.
+    pub fn awaits_staging(&self) -> bool {
+        !self.waits.is_empty()
+    }
+
     /// Whether the stager still had work when the last block was committed.
     pub fn is_staging_without_rest(&self) -> bool {
         self.staging.as_ref().is_some_and(|it| it.had_work_left)
