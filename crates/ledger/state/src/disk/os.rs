@@ -299,7 +299,8 @@ impl DiskFile for OsFile {
                 thread::Builder::new().name("uncache".into()).spawn(move || files.iter().for_each(uncache));
             queue
         });
-        if !self.file().try_clone().is_ok_and(|file| QUEUE.try_send((file, length)).is_ok()) {
+        let is_queued = || self.file().try_clone().is_ok_and(|file| QUEUE.try_send((file, length)).is_ok());
+        if length < SLOW_CLOSE_BYTES || !is_queued() {
             self.uncache(0, length);
         }
     }

@@ -42,6 +42,7 @@ fn play(script: &str) -> String {
             ["expect", ref bounds @ ..] => {
                 for (name, range) in bounds.iter().map(|bound| bound.split_once('=').unwrap()) {
                     let holds = match name {
+                        "all_steps" => span(range).contains(&blocks.iter().map(|it| it.steps).sum::<u32>()),
                         "mean_steps" => span(range)
                             .contains(&(blocks.iter().map(|it| it.steps).sum::<u32>() / blocks.len() as u32)),
                         _ => blocks.iter().all(|block| span(range).contains(&measure(block, name))),
