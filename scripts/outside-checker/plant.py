@@ -86,7 +86,8 @@ def run_again(is_reuse: bool) -> Callable[[Events], None]:
     def plant(events: Events) -> None:
         ran = {call["id"] for call in events["call"]}
         names = (name for it in events["envelope"] if it["is_reuse"] == is_reuse for name in it["ids"])
-        events["call"].append({**events["call"][-1], "id": next(it for it in names if it not in ran)})
+        own = next(call for call in reversed(events["call"]) if "outside-" in call["call"])
+        events["call"].append({**own, "id": next(it for it in names if it not in ran)})
 
     return plant
 
