@@ -32,7 +32,7 @@ Row 2 counts only if a file written without a sync at the moment of the answer i
 
 ## The faults
 
-The machines, delays, traffic, seed and heights of enactment are those of the procedure. `inject.py` has 0.5.0's victims and blocks, unchanged.
+The machines, delays, traffic, seed and heights of enactment are those of the procedure, which then had 20 million accounts, single transactions only, and no faults in a notice. `inject.py` has 0.5.0's victims and blocks, unchanged.
 
 | Block | Fault |
 |---|---|
