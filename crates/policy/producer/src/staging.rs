@@ -2,7 +2,7 @@
 
 use crate::{Effort, Machine, Output, machine::timed, pace::Rate};
 use std::{mem, time::Duration};
-use stepwise_engine::{Fault, Stager, State, Worked};
+use stepwise_engine::{Fault, Stager, State, Worked, weight::RANDOM_WRITE};
 use stepwise_types::{Height, Position};
 
 /// After failing for so many block times, the stager leaves the work to the blocks, unless the disk is at fault.
@@ -10,6 +10,10 @@ const FAILING_SLOTS: u32 = 2;
 
 /// A slot has so many pieces at least, so that dear steps do not reach blocks in lumps.
 const LEAST_PIECES: u32 = 8;
+
+/// A report counts what the stager levels in this part of a slot, which is a quarter of the usual budget. More time than that
+/// is left until the block, which otherwise does the rest itself.
+const LEVELLED_PART: u32 = 12;
 
 /// The background work of one open store.
 pub struct Staging {
@@ -25,6 +29,7 @@ pub struct Staging {
     /// Whether it was still working at the last commit.
     pub had_work_left: bool,
     pub rate: Rate,
+    levelling: Rate,
     /// Where its saved work ended after the last piece, once one has run in a migration.
     pub saved: Option<Position>,
     /// The processor time that it has taken since the last commit.
@@ -82,6 +87,7 @@ impl Staging {
             has_just_failed: false,
             had_work_left: false,
             rate: rate.unwrap_or_default(),
+            levelling: Rate::default(),
             saved: None,
             spent: Duration::ZERO,
         }
@@ -142,9 +148,10 @@ impl Staging {
             });
         };
         self.activity = Activity::Working;
-        if !is_levelling {
-            self.rate.observe(weight, piece.wall, slot);
-        }
+        (if is_levelling { &mut self.levelling } else { &mut self.rate }).observe(weight, piece.wall, slot);
+        let levelled =
+            self.levelling.is_known().then(|| self.levelling.steps_in(slot / LEVELLED_PART, RANDOM_WRITE));
+        self.stager.set_levelled_soon(levelled.filter(|units| *units < u32::MAX).unwrap_or(0));
         None
     }
 
@@ -163,7 +170,7 @@ impl Staging {
         };
         self.failed_at.take_if(|_| !self.has_just_failed);
         if !self.was_migrating && !state.has_early_staging() {
-            self.rate = Rate::default();
+            (self.rate, self.levelling) = Default::default();
         }
         mem::take(&mut self.spent)
     }

@@ -111,6 +111,8 @@ impl Disk for OsDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        // While a handle is open, this frees no block. Dropping that leaves a large file to another thread.
+        let _handle = self.open_read_only(name);
         fs::remove_file(self.folder.join(name))
     }
 

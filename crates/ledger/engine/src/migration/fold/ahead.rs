@@ -27,10 +27,14 @@ impl State {
         Ok(self.next_fold()?.is_some())
     }
 
-    /// Whether some of the entries are only on the disk, by a sample.
+    /// Whether some entries ahead of the cursor are only on the disk, by a sample. Payments need no others.
     pub fn has_entries_on_disk(&self) -> Result<bool, Fault> {
         let seed = self.header().hash();
-        let samples = Vec::from_iter((0..SAMPLES).map(|index| Hash::of_parts(&[&seed.0, &[index]]).0));
+        let cursor = self.system().open_migration().and_then(|it| it.cursor.position());
+        let start = |key: &[u8]| key.first_chunk().map_or(0, |start| u64::from_be_bytes(*start));
+        let from = cursor.map_or(0, |(_, key)| start(key));
+        let sample = |index| from + start(&Hash::of_parts(&[&seed.0, &[index]]).0) % (u64::MAX - from).max(1);
+        let samples = Vec::from_iter((0..SAMPLES).map(|index| sample(index).to_be_bytes()));
         Ok(self.read_ahead(&samples)? > 0)
     }
 

@@ -5,7 +5,7 @@
 
 use super::{stretch::Stretch, table::Table};
 use crate::{
-    Fault, Migration, Unfolded,
+    Fault, Migration, State, Unfolded,
     migration::unit::{Left, Note, Sums, Unit, Units, Worker},
 };
 use bytes::Bytes;
@@ -21,7 +21,7 @@ const LAG_PART: u64 = 2;
 const COLD_LAG: u64 = 32;
 
 /// A block brings stretches level itself until it has corrected so many units. Each may cost it two reads of the disk.
-const LEVELLED_IN_BLOCK: usize = 256;
+const LEVELLED_IN_BLOCK: u64 = 256;
 
 /// How a tree differs from a stretch's base, among its keys.
 #[derive(Default)]
@@ -42,24 +42,32 @@ struct Visit {
 }
 
 impl Table {
-    /// The same without the stretches from which a block on `tree` would have too much to bring level.
-    pub(super) fn nearly_level(&self, unit: Unit, tree: &Tree, migration: &Migration) -> Self {
-        let (mut table, mut changed) = (self.clone(), 0);
+    /// The same without the stretches from which the block after `state` would have too much to bring level. It goes on over
+    /// so many changed units as the stager can `still` level before that block.
+    pub(super) fn nearly_level(&self, unit: Unit, state: &State, migration: &Migration, still: u64) -> Self {
+        let mut table = self.clone();
         let Some((range, key)) = migration.cursor.position() else { return table };
-        let ahead = self.stretches_from(range, key).iter().enumerate().map(|(index, stretch)| {
+        let (ahead, first) = (self.stretches_from(range, key), self.passed(range, key));
+        let exposure = |it: &Stretch| it.sums().visited * it.level_at.abs_diff(state.height());
+        let (mut end, mut changed, mut exposed) = (0, 0, 0);
+        while let Some(stretch) = ahead.get(end).filter(|_| changed < LEVELLED_IN_BLOCK) {
             // What blocks have adopted differs too.
-            let rest = stretch.part(if index == 0 { stretch.group_of(key) } else { 0 }..stretch.groups.len());
-            let changes = rest.changes(unit, tree).map(|it| it.units);
-            changes.map_or(LEVELLED_IN_BLOCK, |units| {
-                units.iter().filter(|it| index > 0 || &it.key[..] >= key).count()
-            })
-        });
-        let mut ahead = ahead.map(|own| {
-            changed += own;
-            changed
-        });
-        if let Some(last) = ahead.position(|changed| changed >= LEVELLED_IN_BLOCK) {
-            table.stretches.truncate(self.passed(range, key) + last + 1);
+            let rest = stretch.part(if end == 0 { stretch.group_of(key) } else { 0 }..stretch.groups.len());
+            let own = rest.changes(unit, state.tree()).map_or(LEVELLED_IN_BLOCK.max(still), |changes| {
+                changes.units.iter().filter(|it| end > 0 || &it.key[..] >= key).count() as u64
+            });
+            (end, changed, exposed) = (end + 1, changed + own, exposed + exposure(&rest));
+        }
+        // Comparing is a third of levelling. Keys are hashes, so the others have changed about as much for their size and lag.
+        let mut room = still.saturating_sub(changed).saturating_mul(exposed) / changed.max(1);
+        let cold = self.cold();
+        while let Some(stretch) = ahead.get(end).filter(|_| room > 0 && !cold.contains(&(first + end)))
+            && let Some(left) = room.checked_sub(exposure(stretch))
+        {
+            (end, room) = (end + 1, left);
+        }
+        if end < ahead.len() {
+            table.stretches.truncate(first + end);
         }
         table
     }

@@ -58,6 +58,7 @@ struct Shared {
     owed: AtomicU32,
     piece_steps: AtomicU32,
     rate: AtomicU32,
+    levelled_soon: AtomicU32,
     /// Whether the last piece was one of the census.
     has_just_counted: AtomicBool,
 }
@@ -130,6 +131,7 @@ impl Stager {
             owed: AtomicU32::new(0),
             piece_steps: AtomicU32::new(u32::MAX),
             rate: AtomicU32::new(u32::MAX),
+            levelled_soon: AtomicU32::new(0),
             has_just_counted: AtomicBool::new(false),
         }))
     }
@@ -300,7 +302,13 @@ impl Stager {
         self.0.rate.store(steps, Relaxed);
     }
 
-    /// That rate when it last saved. A process that resumes the work may never stage a step of its own to time.
+    /// Says how many changed units the node can bring level between its report and the block. A slow one commits so late that it
+    /// has hardly begun when it must report.
+    pub fn set_levelled_soon(&self, units: u32) {
+        self.0.levelled_soon.store(units, Relaxed);
+    }
+
+    /// Its [rate](Self::set_rate) when it last saved. A process that resumes the work may never stage a step of its own to time.
     pub fn saved_rate(&self) -> Option<u32> {
         self.0.shelf.saved.load().rate
     }
@@ -349,8 +357,8 @@ impl Stager {
         self.reach(state).min(self.reach_of(&self.0.shelf.saved, state, false))
     }
 
-    /// The same for the saved work that is so nearly level with `state` that the next block hardly reads to adopt it. This is
-    /// what a validator reports.
+    /// The same for the saved work that is so nearly level with `state` that the next block hardly reads to adopt it, or
+    /// [soon will be](Self::set_levelled_soon). This is what a validator reports.
     pub fn level_reach(&self, state: &State) -> Option<Position> {
         let Shelf { published, saved, .. } = &self.0.shelf;
         self.reach_of(published, state, true).min(self.reach_of(saved, state, false))
@@ -374,7 +382,8 @@ impl Stager {
             Units { conversion: &state.conversion_of(migration).ok()?, step_weight, give_way: &|| () };
         let table = Some(table.load_full()).filter(|table| table.terms == Terms::of(&system, step_weight));
         let table = table.filter(|table| table.seal().check().is_ok());
-        let level = |table: Arc<Table>| table.nearly_level(units.unit(), state.tree(), migration).into();
+        let still = self.0.levelled_soon.load(Relaxed).into();
+        let level = |table: Arc<Table>| table.nearly_level(units.unit(), state, migration, still).into();
         let table = if is_level { table.map(level) } else { table };
         let frontier = Frontier::of(
             &table.unwrap_or_default(),

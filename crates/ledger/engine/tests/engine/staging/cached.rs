@@ -50,6 +50,24 @@ fn cold_stretches_lag_until_the_cursor_nears_them() {
 }
 
 #[test]
+fn a_report_counts_what_the_stager_will_soon_have_levelled_but_nothing_cold() {
+    let mut follower = Follower::before("marrow-v3", &accounts(6000, 0), 2, Protocol::newest());
+    follower.stage_all();
+    (0..12).for_each(|_| drop(follower.block(0, &follower.many_calls(), |_| ())));
+    let reported = |follower: &Follower, units| {
+        follower.stager.set_levelled_soon(units);
+        follower.stager.level_reach(&follower.chain.state).unwrap()
+    };
+    let [none, some, all] = [0, 700, 2000].map(|units| reported(&follower, units));
+    assert!(none < some && some < all, "{none:?}, {some:?}, {all:?}");
+    assert_eq!(Some(all), follower.stager.reach(&follower.chain.state));
+
+    follower.stager.set_cache_room(CacheRoom { header_bytes: 0, has_entries: false });
+    follower.stage_all();
+    assert!(reported(&follower, 2000) < some);
+}
+
+#[test]
 fn cold_stretches_let_go_of_removed_files_when_the_disk_is_short() {
     let mut follower = Follower::before("marrow-v3", &accounts(3000, 0), 8, Protocol::newest());
     follower.stager.set_cache_room(CacheRoom { header_bytes: 0, has_entries: false });
