@@ -39,7 +39,14 @@ enum Command {
     /// Signs and proposes the blocks once.
     Make(Make),
     /// Runs them, checks each header, and prints the means of the later half in microseconds a call.
-    Run { snapshot: PathBuf, file: PathBuf, threads: usize },
+    Run {
+        snapshot: PathBuf,
+        file: PathBuf,
+        threads: usize,
+        /// Gives the tiles only so much memory. A machine of 8 GiB has 256 beside 20 million accounts.
+        #[arg(long)]
+        tile_mib: Option<u64>,
+    },
 }
 
 #[derive(Args)]
@@ -111,12 +118,15 @@ fn main() -> Result<()> {
             })?;
             Ok(fs::write(&options.file, encode(&(setup, blocks)))?)
         }
-        Command::Run { snapshot, file, threads } => {
+        Command::Run { snapshot, file, threads, tile_mib } => {
             let (setup, blocks): (Setup, Vec<Block>) = borsh::from_slice(&fs::read(&file)?)?;
             let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
             let pool = pool.thread_name(|_| "block".to_owned()).build()?;
             let snapshot = Snapshot::open(snapshot, Runtimes::default())?;
-            on_copy(&snapshot, &file, &setup, |store, state| pool.install(|| run(store, state, &blocks)))
+            on_copy(&snapshot, &file, &setup, |store, state| {
+                store.limit_header_memory(tile_mib.map_or(u64::MAX, |mib| mib << 20));
+                pool.install(|| run(store, state, &blocks))
+            })
         }
     }
 }
@@ -130,7 +140,7 @@ fn on_copy<T>(
 ) -> Result<T> {
     let scratch = tempfile::tempdir_in(std::path::absolute(file)?.parent().ok_or("FILE is in no folder")?)?;
     let disk = Arc::new(OsDisk::new(scratch.path()));
-    snapshot.store().copy_to(disk.clone())?;
+    snapshot.store().share_with(disk.clone())?;
     let store = Store::open(disk)?;
     let params = Params { protocol: setup.protocol, ..Params::for_devnet(Duration::from_secs(6), 16) };
     let mut state = snapshot.state_in(&store, &Genesis { params, ..snapshot.genesis().clone() })?;
@@ -247,7 +257,6 @@ fn run(store: &Store, mut state: State, blocks: &[Block]) -> Result<()> {
     let now =
         || (Instant::now(), Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default());
     // As a node does when it starts.
-    store.limit_header_memory(u64::MAX);
     let mut from = Some(Vec::new());
     while let Some(key) = from {
         from = state.tree().load_headers(&key)?;
