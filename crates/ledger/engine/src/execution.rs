@@ -6,7 +6,7 @@ use crate::{
     calls::due::{DueShare, Schedules},
     calls::former_owners::Watch,
     calls::intake::{Fate, Intake, Terms},
-    calls::{Calls, Logic},
+    calls::{Calls, Logic, payment_ids},
     governance::Governance,
     governance::caution::{caution, check_outdated},
     governance::write_list::WriteList,
@@ -206,9 +206,14 @@ impl<'a> Execution<'a> {
         }
         let Stored { tree: swept, conversion, step_weight, .. } = self.stored;
         let of_receipts = || (receipts_hash(&receipts), parent.recent.after(height, &receipts));
-        let ((body_hash, (receipts_hash, recent)), written) =
-            rayon::join(|| rayon::join(|| body.hash(), of_receipts), || calls.finish());
-        let mut written = written?;
+        let with_ids = if usage.payment_ids > 0 { &body.transactions[..] } else { &[] };
+        let payments = || payment_ids::record(swept, parent, time_ms, with_ids, &receipts);
+        let ((payments, (body_hash, (receipts_hash, recent))), written) = rayon::join(
+            || rayon::join(payments, || rayon::join(|| body.hash(), of_receipts)),
+            || calls.finish(),
+        );
+        let (mut written, (with_payments, payment_keys)) = (written?, payments?);
+        written.tree = written.tree.with_range_of(Range::System, &with_payments);
 
         if let Some(handovers) = conversion.and_then(|it| Handovers::of(it, swept, step_weight)) {
             handovers
@@ -229,9 +234,6 @@ impl<'a> Execution<'a> {
         }
         let with_outcomes = if usage.outcomes > 0 { &body.transactions[..] } else { &[] };
         let by_identity = crate::calls::long_lived::record(&mut changes, parent, with_outcomes, &receipts)?;
-        let with_ids = if usage.payment_ids > 0 { &body.transactions[..] } else { &[] };
-        let payment_keys =
-            crate::calls::payment_ids::record(&mut changes, parent, time_ms, with_ids, &receipts)?;
         if system.rules().lists_past_code && system.code_hash != parent.system().code_hash {
             changes.past_code(&parent.system().code_hash);
         }

@@ -305,6 +305,18 @@ pub(crate) fn payment(tree: &Tree, key: &Hash) -> Result<Option<PaymentRecord>, 
     record(tree, &[PAYMENT_ID, &key.0].concat())
 }
 
+/// The same for each of some sorted keys.
+pub(crate) fn payments_under<'k>(
+    tree: &Tree,
+    keys: impl Iterator<Item = &'k Hash>,
+) -> Result<Vec<Option<PaymentRecord>>, Fault> {
+    let keys = Vec::from_iter(keys.map(|key| [PAYMENT_ID, &key.0].concat()));
+    tree.get_many(Range::System, &keys)?
+        .iter()
+        .map(|bytes| bytes.as_deref().map(decode).transpose())
+        .collect()
+}
+
 pub(crate) fn payments(tree: &Tree) -> impl Iterator<Item = Result<(Hash, PaymentRecord), Fault>> {
     under(tree, PAYMENT_ID, &[])
         .map(|record| record.and_then(|(key, bytes)| Ok((decode(&key)?, decode(&bytes)?))))

@@ -87,10 +87,15 @@ impl Envelopes {
                 self.offered.len() - 1
             });
         }
-        self.offered[known..].par_iter_mut().try_for_each(|Offered { envelope, record, .. }| {
+        let new = &mut self.offered[known..];
+        let hashed = new.par_iter().filter_map(|Offered { envelope, .. }| {
             _ = (envelope.id(parent.chain_id()), family(envelope, parent.chain_id()), envelope.digest());
-            parent.record_of(envelope).map(|found| *record = found)
-        })
+            envelope.payment_key().copied()
+        });
+        let records = parent.records_of(&hashed.collect::<Vec<_>>())?;
+        let with_ids = new.iter_mut().filter(|it| it.envelope.payment_key().is_some());
+        with_ids.zip(records).for_each(|(offered, record)| offered.record = record);
+        Ok(())
     }
 
     fn place_of(&self, envelope: &Arc<Envelope>) -> usize {

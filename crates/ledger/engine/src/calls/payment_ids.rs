@@ -5,16 +5,14 @@
 
 use crate::{
     Fault, State,
+    ledger::leading,
     records::{self, Changes},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::fast::RandomState;
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use std::{
-    collections::{BTreeMap, HashMap},
-    sync::Arc,
-};
+use std::{collections::HashMap, sync::Arc};
 use stepwise_state::Tree;
 use stepwise_types::{
     Envelope, Hash, Height, Nonce, Outcome, Part, PublicKey, Receipt, Transaction, call_id,
@@ -30,6 +28,9 @@ const MS_PER_FORGOTTEN: u64 = 10;
 
 /// About the most memory that a state takes for the records that it has read.
 const KEPT_BYTES: usize = 16 << 20;
+
+/// Fewer calls than this are not worth handing to another thread.
+const CALLS_AT_ONCE: usize = 4096;
 
 /// What a record takes with its keys and its place in the queue, apart from its calls.
 pub(crate) const RECORD_BYTES: usize = 200;
@@ -146,41 +147,46 @@ impl PaymentIds {
     }
 }
 
-/// Adds the calls of the block after `parent` to their records, and forgets some whose time is up. It gives the keys
-/// of those that it has written.
+/// Adds the calls of the block after `parent` to their records, and forgets some whose time is up. It gives `tree` with
+/// those changes, and the keys of the records that it has written.
 pub(crate) fn record(
-    changes: &mut Changes,
+    tree: &Tree,
     parent: &State,
     time_ms: u64,
     transactions: &[Transaction],
     receipts: &[Receipt],
-) -> Result<Vec<Hash>, Fault> {
-    let (height, mut calls) = (parent.height() + 1, BTreeMap::<Hash, Vec<(&Part, &Outcome)>>::new());
-    for (transaction, receipt) in transactions.iter().zip(receipts) {
-        if let Some((part, key)) = transaction.part.as_ref().zip(transaction.payment_key()) {
-            calls.entry(*key).or_default().push((part, &receipt.outcome));
-        }
-    }
+) -> Result<(Tree, Vec<Hash>), Fault> {
+    let calls = transactions.par_iter().zip(receipts).enumerate().with_min_len(CALLS_AT_ONCE);
+    let mut calls: Vec<_> = calls
+        .filter_map(|(at, (call, receipt))| {
+            let key = call.payment_key()?;
+            Some(((leading(key), key, at), call.part.as_ref()?, &receipt.outcome))
+        })
+        .collect();
+    calls.par_sort_unstable_by_key(|(order, ..)| *order);
+    let payments = Vec::from_iter(calls.chunk_by(|(a, ..), (b, ..)| (a.0, a.1) == (b.0, b.1)));
+    let keys = Vec::from_iter(payments.iter().map(|calls| *calls[0].0.1));
+    let (height, mut changes) = (parent.height() + 1, Changes::default());
     let (kept_from, chain_id) = ((height, time_ms), parent.chain_id());
-    let updated = calls.par_iter().map(|(key, calls)| {
-        let (envelope, old) = (&calls[0].0.envelope, parent.record_of(&calls[0].0.envelope)?);
+    let updated = payments.par_iter().zip(parent.records_of(&keys)?).map(|(calls, old)| {
+        let envelope = &calls[0].1.envelope;
         let (digest, nonce, count) = (*envelope.digest(), envelope.nonce(), envelope.count() as u16);
         let runs = old.as_ref().map_or(Vec::new(), |old| old.runs.clone());
         let nonce = old.as_ref().map_or(nonce, |old| old.nonce);
         let mut record = PaymentRecord { digest, nonce, count, kept_from, runs };
-        for (Part { envelope, index }, outcome) in calls {
+        for (_, Part { envelope, index }, outcome) in *calls {
             record.add((height, envelope.id(chain_id)), *index, outcome);
         }
-        Ok((key, old.map(|old| old.kept_from.0), record))
+        (old.map(|old| old.kept_from.0), record)
     });
-    let updated: Vec<_> = updated.collect::<Result<_, Fault>>()?;
+    let updated: Vec<_> = updated.collect();
     let most = updated.len() + (parent.params().block_time_ms / MS_PER_FORGOTTEN) as usize;
-    forget(changes, &parent.tree, kept_from, most)?;
-    for (key, queued, record) in updated {
+    forget(&mut changes, &parent.tree, kept_from, most)?;
+    for (key, (queued, record)) in keys.iter().zip(updated) {
         queued.inspect(|queued| changes.forget_payment(key, *queued));
         changes.payment(key, &record);
     }
-    Ok(calls.into_keys().collect())
+    Ok((changes.apply(tree)?, keys))
 }
 
 /// Deletes at `most` so many of the records that need not be kept in the block of this height and stamp.
@@ -247,17 +253,32 @@ impl State {
     /// The record of an envelope's payment id.
     pub(crate) fn record_of(&self, envelope: &Envelope) -> Result<Option<Arc<PaymentRecord>>, Fault> {
         let Some(key) = envelope.payment_key() else { return Ok(None) };
-        if let Some(record) = self.payment_ids.read.lock().records.get(key) {
-            return Ok(record.clone());
+        let known = self.payment_ids.read.lock().records.get(key).cloned();
+        known.map_or_else(|| Ok(self.records_of(&[*key])?.remove(0)), Ok)
+    }
+
+    /// The record under each key. A page has 16 KiB to check, so the pages are read once each, and hashed side by side.
+    pub(crate) fn records_of(&self, keys: &[Hash]) -> Result<Vec<Option<Arc<PaymentRecord>>>, Fault> {
+        let (mut found, mut lacking) = (Vec::with_capacity(keys.len()), Vec::new());
+        let read = self.payment_ids.read.lock();
+        for (at, key) in keys.iter().enumerate() {
+            let known = read.records.get(key);
+            lacking.extend(known.is_none().then_some((key, at)));
+            found.push(known.cloned().flatten());
         }
-        let record = records::payment(&self.tree, key)?.map(Arc::new);
+        drop(read);
+        lacking.sort_unstable_by_key(|(key, _)| (leading(key), *key));
+        let records = records::payments_under(&self.tree, lacking.iter().map(|(key, _)| *key))?;
         let mut read = self.payment_ids.read.lock();
-        if read.bytes > KEPT_BYTES {
-            *read = Read::default();
+        for ((key, at), record) in lacking.into_iter().zip(records) {
+            if read.bytes > KEPT_BYTES {
+                *read = Read::default();
+            }
+            read.bytes += record.as_ref().map_or(size_of::<Hash>() * 2, PaymentRecord::bytes);
+            found[at] = record.map(Arc::new);
+            read.records.insert(*key, found[at].clone());
         }
-        read.bytes += record.as_ref().map_or(size_of::<Hash>() * 2, |record| record.bytes());
-        read.records.insert(*key, record.clone());
-        Ok(record)
+        Ok(found)
     }
 
     /// The record that speaks for an envelope. None does before its life, or if it began after that.

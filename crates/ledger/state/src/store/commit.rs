@@ -35,7 +35,7 @@ const PARALLEL_NODES: usize = 4096;
 /// The waits for the memory of this many nodes overlap.
 const SETTLED_AT_ONCE: usize = 32;
 
-/// If a segment of pages loses this much in one commit, a sweep or the cleaner is going through it.
+/// If a segment of pages in key order loses this much in one commit, a sweep or the cleaner is going through it.
 const SWEPT_BYTES: i64 = 4 << 20;
 
 /// The children of this many levels of branch records are listed in parallel.
@@ -71,6 +71,7 @@ impl Store {
             .extract_if(.., |_, segment| segment.usage.live == 0)
             .partition(|(number, _)| pinned.contains(*number));
         segments.heads.retain(|_, number| segments.all.contains_key(number));
+        segments.hot.retain(|number| segments.all.contains_key(number));
         segments.write(
             &plan,
             &bulk,
@@ -153,7 +154,8 @@ impl Store {
             // The new records then go to memory that was just in use. Some virtual machines take idle
             // memory back, and writing to that costs ten times as much. A sweep empties a segment of
             // pages from its start.
-            if segment.usage.live == 0 || !segment.has_only_branches && change <= -SWEPT_BYTES {
+            let is_in_order = !segment.has_only_branches && !segments.hot.contains(&number);
+            if segment.usage.live == 0 || is_in_order && change <= -SWEPT_BYTES {
                 segment.file.uncache_later((segment.usage.size - segment.usage.live).into());
             }
         }

@@ -2,7 +2,8 @@
 //!
 //! A block reads each of its pages for the calls and again for the edit, and later blocks need few of them.
 //! So they are copied end to end into rings, where the newest overwrite the oldest. That allocates and frees nothing,
-//! and writes memory in order. The first bits of a page's keys choose its ring, so a thread stays with one for a while.
+//! and writes memory in order. The first bits of a short page's keys choose its ring, so a thread stays with one for a while.
+//! Long pages are spread by their location, since the keys of all payment ids start alike.
 
 use parking_lot::Mutex;
 
@@ -61,7 +62,12 @@ impl Recent {
     /// The ring for a record whose page's keys start as `key` does, unless it is very long.
     #[inline]
     pub fn ring(&self, key: &[u8], location: Location) -> Option<&Mutex<Ring>> {
-        (location.size <= LONGEST).then(|| &self.0[usize::from(*key.first().unwrap_or(&0)) * RINGS / 256].0)
+        let number = match u64::from(location.size) <= Range::Cells.page_bytes() {
+            true => usize::from(*key.first().unwrap_or(&0)) * RINGS / 256,
+            // The first bits of that choose its bucket.
+            false => location.bucket(RINGS << 16) % RINGS,
+        };
+        (location.size <= LONGEST).then(|| &self.0[number].0)
     }
 
     /// Makes room for blocks that change as many pages as these sorted `keys` do, in a range with so many `bytes`. Rings
@@ -73,7 +79,8 @@ impl Recent {
             let account = key.first_chunk::<ACCOUNT_KEY_BYTES>();
             range != Range::Entries || std::mem::replace(&mut last, account) != account
         };
-        let changes = keys.filter(is_apart).count();
+        // Half of those in the system range are in a queue, and the next block needs other pages than the rest.
+        let changes = keys.filter(is_apart).count() / if range == Range::System { 2 * BLOCKS } else { 1 };
         // Pages are about three quarters full.
         let wanted = (changes * BLOCKS * range.page_bytes() as usize / 4 * 3).min(2 * bytes as usize) / RINGS;
         for mut ring in self.0.iter().map(|ring| ring.0.lock()) {

@@ -1,6 +1,9 @@
 //! Append-only segment files, and which one a new record goes to.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
@@ -75,6 +78,8 @@ pub struct Segments {
     pub all: BTreeMap<u32, Segment>,
     /// The segment that each stream appends to.
     pub heads: BTreeMap<Stream, u32>,
+    /// Those that were begun for pages that calls write, since the store was opened. Their records die in no order.
+    pub hot: BTreeSet<u32>,
 }
 
 /// The name of a segment's file.
@@ -119,6 +124,7 @@ impl Segments {
         let usage = Usage { size: size as u32, live: 0 };
         self.all.insert(number, Segment { file, usage, synced: 0, has_only_branches });
         self.heads.insert(stream, number);
+        self.hot.extend(matches!(stream, Stream::HotPages(_)).then_some(number));
         Ok(Location { segment: number, offset: 0, size: size as u32 })
     }
 

@@ -338,9 +338,6 @@ impl History {
         {
             return Err(Error::Refused(format!("block {height} is not a child of block {last}")));
         }
-        let packed = |body| pack::pack(*self.0.chain_id.get()?, body, receipts);
-        let body = body.map(|body| packed(body).unwrap_or_else(|| encode_large(body)));
-        let body = body.as_deref();
         *tail = Tail::Closed;
         match durability {
             Durability::Now => self.sync_logs()?,
@@ -348,10 +345,14 @@ impl History {
             Durability::Later => write_record(&*self.0.disk, UNSYNCED, &height)?,
         }
         let file_bytes = self.0.retention.file_bytes();
-        let mut written = Vec::from_iter(
-            body.map(|it| self.0.bodies.append(height, it, file_bytes, durability)).transpose()?,
+        let packed = |body| pack::pack(*self.0.chain_id.get()?, body, receipts);
+        // The device takes the receipts while the body is packed.
+        let (body, of_receipts) = rayon::join(
+            || body.map(|body| packed(body).unwrap_or_else(|| encode_large(body))),
+            || self.0.receipts.append(height, &encode_large(&receipts), file_bytes, durability),
         );
-        written.push(self.0.receipts.append(height, &encode_large(&receipts), file_bytes, durability)?);
+        let mut written = vec![of_receipts?];
+        written.extend(body.map(|it| self.0.bodies.append(height, &it, file_bytes, durability)).transpose()?);
         if durability == Durability::Now {
             self.0.disk.sync_files(&written)?;
         }
