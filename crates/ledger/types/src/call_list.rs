@@ -12,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::fast::RandomState;
 use std::{
     collections::{HashMap, HashSet},
+    hash::{BuildHasher, Hash, Hasher},
     io::{self, Read},
     sync::Arc,
 };
@@ -67,7 +68,17 @@ pub struct EnvelopeNumbers<'a> {
     firsts: Vec<&'a Transaction>,
     /// A shortcut, since the calls of an envelope nearly always share one copy of it.
     by_address: HashMap<usize, usize, RandomState>,
-    by_content: HashMap<Content<'a>, usize, RandomState>,
+    by_content: HashMap<Hashed<'a>, usize, RandomState>,
+}
+
+/// Content with its hash, so that a table which grows need not visit each envelope again.
+#[derive(PartialEq, Eq)]
+struct Hashed<'a>(u64, Content<'a>);
+
+impl Hash for Hashed<'_> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write_u64(self.0);
+    }
 }
 
 type Content<'a> = ((&'a crate::envelope::Head, &'a crate::Hash), &'a PublicKey, &'a Signature);
@@ -83,8 +94,9 @@ impl<'a> EnvelopeNumbers<'a> {
         {
             return Some((number, false));
         }
-        let next = self.firsts.len();
-        let number = *self.by_content.entry((envelope.content(), signed.0, signed.1)).or_insert(next);
+        let (next, content) = (self.firsts.len(), (envelope.content(), signed.0, signed.1));
+        let hashed = Hashed(self.by_content.hasher().hash_one(content), content);
+        let number = *self.by_content.entry(hashed).or_insert(next);
         self.by_address.insert(address, number);
         self.firsts.extend((number == next).then_some(call));
         Some((number, number == next))

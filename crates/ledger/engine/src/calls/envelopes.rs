@@ -11,7 +11,7 @@ use std::{collections::HashMap, sync::Arc};
 use stepwise_types::{Envelope, Hash, Outcome, PLACE_BYTES, Part, PublicKey, Signature, Transaction};
 
 /// How a call of an envelope stands to the block's others.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Enclosed {
     /// The number of its envelope with its signature. The block lists that once.
     listing: u32,
@@ -51,11 +51,18 @@ pub(crate) struct Envelopes {
 /// One copy of an envelope in memory.
 struct Offered {
     /// It keeps the address from being used again.
-    envelope: Arc<Envelope>,
+    _envelope: Arc<Envelope>,
     record: Option<Arc<PaymentRecord>>,
-    /// The key and the signature of its latest call, and how that stood.
-    latest: Option<(PublicKey, Signature, Enclosed)>,
+    /// Its id, with the key and the signature of its first call.
+    listing: (Hash, PublicKey, Signature),
+    /// The name of its family, and its digest.
+    names: [Hash; 2],
+    /// How that call stands.
+    first: Enclosed,
 }
+
+/// The listing of a call that is not signed like the first of its envelope, until [`Envelopes::expect`] has numbered it.
+const UNNUMBERED: u32 = u32::MAX;
 
 /// The envelopes of which a block has calls.
 #[derive(Default)]
@@ -72,69 +79,96 @@ fn number<K: Eq + std::hash::Hash>(numbers: &mut HashMap<K, u32, RandomState>, k
     *numbers.entry(key).or_insert(next)
 }
 
-/// The name of an envelope's family.
-fn family(envelope: &Envelope, chain_id: &Hash) -> Hash {
-    envelope.payment_key().copied().unwrap_or_else(|| envelope.id_with(None, chain_id))
+impl Offered {
+    /// That of a first call, with neither its record nor its numbers.
+    fn of((call, envelope): (&Transaction, &Arc<Envelope>), chain_id: &Hash) -> Self {
+        let family = envelope.payment_key().copied().unwrap_or_else(|| envelope.id_with(None, chain_id));
+        let record_bytes = envelope.payment_key().map_or(0, |_| RECORD_BYTES as u32);
+        Self {
+            _envelope: envelope.clone(),
+            record: None,
+            listing: (envelope.id(chain_id), *call.signing_key(), call.signature),
+            names: [family, *envelope.digest()],
+            first: Enclosed { bytes: envelope.encoded_size() as u32, record_bytes, ..Enclosed::default() },
+        }
+    }
 }
 
 impl Envelopes {
-    /// Hashes and looks up those of some calls that it has not met yet, on all cores.
-    pub fn meet(&mut self, transactions: &[Transaction], parent: &State) -> Result<(), Fault> {
-        let known = self.offered.len();
-        for envelope in transactions.iter().filter_map(Transaction::envelope) {
+    /// Makes room for the envelopes of some calls. Growing would hash all their names again, while the other cores wait.
+    fn reserve(&mut self, envelopes: usize) {
+        self.offered.reserve(envelopes);
+        self.listings.reserve(envelopes);
+        self.families.reserve(envelopes);
+        self.digests.reserve(envelopes);
+    }
+
+    /// Hashes and looks up those of some calls that it has not met yet, on all cores, and numbers them. So many `batches`
+    /// like this one are still to come.
+    pub fn meet(&mut self, calls: &[Transaction], parent: &State, batches: usize) -> Result<(), Fault> {
+        let (known, mut firsts) = (self.offered.len(), Vec::new());
+        for first @ (_, envelope) in calls.iter().filter_map(|call| Some((call, call.envelope()?))) {
             self.by_address.entry(Arc::as_ptr(envelope).addr()).or_insert_with(|| {
-                self.offered.push(Offered { envelope: envelope.clone(), record: None, latest: None });
-                self.offered.len() - 1
+                firsts.push(first);
+                known + firsts.len() - 1
             });
         }
-        let new = &mut self.offered[known..];
-        let hashed = new.par_iter().filter_map(|Offered { envelope, .. }| {
-            _ = (envelope.id(parent.chain_id()), family(envelope, parent.chain_id()), envelope.digest());
-            envelope.payment_key().copied()
-        });
-        let records = parent.records_of(&hashed.collect::<Vec<_>>())?;
-        let with_ids = new.iter_mut().filter(|it| it.envelope.payment_key().is_some());
-        with_ids.zip(records).for_each(|(offered, record)| offered.record = record);
+        if known == 0 {
+            self.reserve(firsts.len() * (1 + batches));
+        }
+        self.offered.par_extend(firsts.into_par_iter().map(|first| Offered::of(first, parent.chain_id())));
+        let (new, has_id) = (&mut self.offered[known..], |it: &Offered| it.first.record_bytes > 0);
+        let keys = Vec::from_iter(new.iter().filter(|it| has_id(it)).map(|it| it.names[0]));
+        let mut records = parent.records_of(&keys)?.into_iter();
+        for offered in new {
+            offered.record = has_id(offered).then(|| records.next()).flatten().flatten();
+            let Offered { record, listing, names: [family, digest], first, .. } = offered;
+            first.record_bytes = record.as_ref().map_or(first.record_bytes, |record| record.bytes() as u32);
+            first.listing = number(&mut self.listings, *listing);
+            first.family = number(&mut self.families, *family);
+            first.digest = number(&mut self.digests, *digest);
+        }
         Ok(())
     }
 
-    fn place_of(&self, envelope: &Arc<Envelope>) -> usize {
-        self.by_address[&Arc::as_ptr(envelope).addr()]
+    #[inline]
+    fn offered(&self, part: &Part) -> &Offered {
+        &self.offered[self.by_address[&Arc::as_ptr(&part.envelope).addr()]]
     }
 
     /// Whether the record of its payment id keeps out a call that it has met.
     #[inline]
     pub fn bars(&self, part: &Part) -> bool {
-        self.offered[self.place_of(&part.envelope)].record.as_ref().is_some_and(|record| record.bars(part))
+        self.offered(part).record.as_ref().is_some_and(|record| record.bars(part))
     }
 
-    /// How the next offered call stands, and whether the block will probably take it.
+    /// How a call that it has met stands, if that is of an envelope. [`Self::expect`] must follow.
     #[inline]
-    pub fn enclose(&mut self, transaction: &Transaction, part: &Part, chain_id: &Hash) -> (Enclosed, bool) {
-        let place = self.place_of(&part.envelope);
-        let Offered { envelope, record, latest } = &mut self.offered[place];
-        let (key, signature) = (transaction.signing_key(), &transaction.signature);
-        let enclosed = match latest {
-            Some(latest) if (&latest.0, &latest.1) == (key, signature) => latest.2,
-            _ => {
-                let record_bytes = record.as_ref().map_or(RECORD_BYTES, |record| record.bytes());
-                let enclosed = Enclosed {
-                    listing: number(&mut self.listings, (envelope.id(chain_id), *key, *signature)),
-                    family: number(&mut self.families, family(envelope, chain_id)),
-                    digest: number(&mut self.digests, *envelope.digest()),
-                    index: 0,
-                    bytes: envelope.encoded_size() as u32,
-                    record_bytes: envelope.payment_key().map_or(0, |_| record_bytes as u32),
-                };
-                latest.insert((*key, *signature, enclosed)).2
-            }
-        };
-        let enclosed = Enclosed { index: part.index, ..enclosed };
-        let is_expected = self.expected.may_take(&enclosed);
-        if is_expected {
-            self.expected.take(&enclosed);
+    pub fn enclose(&self, call: &Transaction) -> Option<Enclosed> {
+        let part = call.part.as_ref()?;
+        let Offered { listing: (_, key, signature), first, .. } = self.offered(part);
+        let is_like_first = (key, signature) == (call.signing_key(), &call.signature);
+        Some(Enclosed {
+            index: part.index,
+            listing: if is_like_first { first.listing } else { UNNUMBERED },
+            ..*first
+        })
+    }
+
+    /// Takes the next offered call that may run, and says whether the block will probably take it.
+    #[inline]
+    pub fn expect(&mut self, call: &Transaction, enclosed: &mut Enclosed) -> bool {
+        if enclosed.listing == UNNUMBERED
+            && let Some(part) = &call.part
+        {
+            let listing = (self.offered(part).listing.0, *call.signing_key(), call.signature);
+            enclosed.listing = number(&mut self.listings, listing);
         }
-        (enclosed, is_expected)
+        let is_expected = self.expected.may_take(enclosed);
+        if is_expected {
+            self.expected.take(enclosed);
+        }
+        is_expected
     }
 }
 

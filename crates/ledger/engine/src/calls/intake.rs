@@ -146,7 +146,7 @@ impl Intake {
             (transactions, BATCH.max(BATCH_PER_THREAD * rayon::current_num_threads().min(16)));
         let mut batches = iter::once(BATCH).chain(iter::repeat(wide)).map_while(|width| {
             let batch = take_batch(&mut rest, width)?;
-            Some(Batch::of(batch, terms, rules, &mut payments))
+            Some(Batch::of(batch, rest.len(), terms, rules, &mut payments))
         });
         let mut offer = Offer {
             intake: self,
@@ -156,13 +156,17 @@ impl Intake {
             untimed: terms.due_weight + untimed_weight(rules),
             folds: calls.ledger.stored().folds(),
         };
-        let mut next = batches.next();
+        let (mut next, mut spent) = (batches.next(), Vec::new());
         while let Some(batch) = next {
             let mut batch = batch?;
             offer.candidates = batch.candidates.into_iter();
             let went_on;
             // The next batch keeps the cores busy wherever this one cannot.
-            (went_on, next) = rayon::join(|| calls.run(&mut batch.calls, &mut offer), || batches.next());
+            (went_on, (next, ())) = rayon::join(
+                || calls.run(&mut batch.calls, &mut offer),
+                || rayon::join(|| batches.next(), move || drop(spent)),
+            );
+            spent = batch.calls;
             offer.untimed = 0;
             if !went_on? || !offer.is_in_time() {
                 break;
@@ -193,21 +197,29 @@ fn take_batch<'t>(rest: &mut &'t [Transaction], width: usize) -> Option<&'t [Tra
 }
 
 impl<'t> Batch<'t> {
-    /// Checks and prepares transactions, on all cores.
+    /// Checks and prepares transactions, on all cores. So many `more` follow them.
     fn of(
         batch: &'t [Transaction],
+        more: usize,
         terms: Terms<'_>,
         rules: &Rules,
         payments: &mut Payments,
     ) -> Result<Self, Fault> {
-        let (Terms { parent, runtime, .. }, mut calls) = (terms, Vec::from_iter(batch.iter().map(Call::of)));
+        let Terms { parent, runtime, .. } = terms;
         let is_held =
-            held(parent.holds(), rules, runtime, &Vec::from_iter(calls.iter().map(|call| call.text)))?;
-        let mut candidates = Vec::from_iter(batch.iter().zip(is_held).map(|(transaction, is_held)| {
+            held(parent.holds(), rules, runtime, &Vec::from_iter(batch.iter().map(|it| &*it.call)))?;
+        let blank = |(transaction, is_held): (&'t Transaction, bool)| {
             let fate = if is_held { Err(LeftOut::Deferred(Deferred::Held)) } else { Ok(()) };
-            Candidate { transaction, id: Hash::default(), payment: 0, enclosed: None, fate }
-        }));
-        payments.envelopes.meet(batch, parent)?;
+            (
+                Candidate { transaction, id: Hash::default(), payment: 0, enclosed: None, fate },
+                Call::of(transaction),
+            )
+        };
+        let ((mut candidates, mut calls), met): ((Vec<_>, Vec<_>), _) = rayon::join(
+            || batch.par_iter().zip(is_held).with_min_len(BATCH / 4).map(blank).unzip(),
+            || payments.envelopes.meet(batch, parent, more / batch.len()),
+        );
+        met?;
         let has_run = |id: &Hash, transaction: &Transaction| match &transaction.part {
             Some(part) if transaction.payment_key().is_some() => Ok(payments.envelopes.bars(part)),
             _ => parent.try_has_run(id, transaction),
@@ -225,7 +237,10 @@ impl<'t> Batch<'t> {
                 match parent.check_unsigned(candidate.transaction) {
                     Err(rejection) => candidate.fate = Err(LeftOut::Rejected(rejection)),
                     Ok(()) if has_run(&id, candidate.transaction)? => candidate.fate = Err(LeftOut::Repeated),
-                    Ok(()) if candidate.fate.is_ok() => call.prepare(&mut instance)?,
+                    Ok(()) if candidate.fate.is_ok() => {
+                        candidate.enclosed = payments.envelopes.enclose(candidate.transaction);
+                        call.prepare(&mut instance)?;
+                    }
                     Ok(()) => {}
                 }
             }
@@ -234,9 +249,9 @@ impl<'t> Batch<'t> {
         for (Candidate { transaction, id, payment, enclosed, fate }, call) in
             candidates.iter_mut().zip(&mut calls)
         {
-            if let Some(part) = transaction.part.as_ref().filter(|_| fate.is_ok()) {
-                let (stands, is_expected) = payments.envelopes.enclose(transaction, part, parent.chain_id());
-                (*enclosed, call.enclosed, call.is_expected) = (Some(stands), Some(stands), is_expected);
+            if let Some(enclosed) = enclosed {
+                call.is_expected = payments.envelopes.expect(transaction, enclosed);
+                call.enclosed = Some(*enclosed);
                 continue;
             }
             let known = payments.names.len();

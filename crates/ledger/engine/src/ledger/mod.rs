@@ -18,6 +18,7 @@ pub(crate) use written::{Replaced, Written};
 use crate::{
     Fault, calls::numbering::Numbering, item::ENTRY_PREFIX_BYTES, migration::fold::Obstacle, registers::Books,
 };
+use rayon::prelude::*;
 use smallvec::SmallVec;
 use stepwise_types::Hash;
 use stepwise_vm::{
@@ -27,6 +28,9 @@ use stepwise_vm::{
 
 /// What a header is taken to weigh before any is loaded. A large one does, or an account that a fold converts.
 const UNKNOWN_WEIGHT: u64 = 1 << 16;
+
+/// One thread makes room for so many accounts at least. That memory is in no cache of the processor's.
+const BLANK_ACCOUNTS: usize = 1024;
 
 /// An item's body.
 pub(crate) type Body = SmallVec<[u8; 64]>;
@@ -147,7 +151,8 @@ impl Touched {
 
     fn load(&mut self, stored: &Stored<'_>, least: usize, most: u64) -> Result<u64, Fault> {
         let known = self.accounts.len();
-        self.accounts.resize_with(self.ids.len(), Shared::default);
+        let new = (known..self.ids.len()).into_par_iter().with_min_len(BLANK_ACCOUNTS);
+        self.accounts.par_extend(new.map(|_| Shared::default()));
         let loaded = stored.headers(
             &self.ids[known..],
             &mut self.accounts[known..],

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use std::{collections::HashMap, io};
 use stepwise_types::{
-    Body, Enveloped, Hash, Header, Receipt, Receipts, Transaction, encode, encode_large, encoded_body_hash,
-    receipts_hash,
+    Body, Enveloped, Hash, Header, PLACE_BYTES, Receipt, Receipts, Transaction, encode, encode_large,
+    encoded_body_hash, receipts_hash,
 };
 use zstd::zstd_safe;
 
@@ -95,13 +95,15 @@ pub fn pack(chain_id: Hash, body: &Body, receipts: &Receipts) -> Option<Vec<u8>>
         Compressed::of(&encode_large(&blank))
     };
     let enveloped = || {
-        let mut bytes = Vec::new();
-        Enveloped::of(&body.transactions).write(&mut bytes).expect("a block's envelopes are short");
+        let enveloped = Enveloped::of(&body.transactions);
+        let listed = enveloped.envelopes.iter().map(|it| it.envelope.encoded_size()).sum::<usize>();
+        let mut bytes = Vec::with_capacity(listed + PLACE_BYTES * (enveloped.places.len() + 2));
+        enveloped.write(&mut bytes).expect("a block's envelopes are short");
         (!bytes.is_empty()).then(|| Compressed::of(&bytes))
     };
     let plain = || columns(&Vec::from_iter(body.transactions.iter().filter(|it| it.part.is_none())));
-    let (([signers, random], [places, lengths, texts]), (receipts, enveloped)) =
-        rayon::join(plain, || rayon::join(blank, enveloped));
+    let (([signers, random], [places, lengths, texts]), (enveloped, receipts)) =
+        rayon::join(plain, || rayon::join(enveloped, blank));
     let governance = Compressed::of(&encode(&body.governance));
     Some(encode_large(&(
         MARK,
