@@ -11,7 +11,7 @@ use stepwise_engine::{Draft, Proposal, State};
 use stepwise_fixtures::ledger::*;
 use stepwise_state::{MemDisk, Store};
 use stepwise_types::{
-    Genesis, Hash, Nonce, Outcome, Params, Protocol, Transaction, encode,
+    Envelope, Genesis, Hash, Nonce, Outcome, Params, Protocol, Signature, Transaction, encode,
     governance::{Action, Mode},
 };
 use stepwise_vm::Bucket;
@@ -134,8 +134,11 @@ fn unsigned(state: &State, nonce: usize, call: &str) -> Transaction {
 /// Proposes on each number of threads, and has a follower run the block. Every 50th call is offered twice.
 fn same_on_any_threads(draft: &Draft, calls: &[String]) -> Proposal {
     let indexes = (0..calls.len()).flat_map(|index| vec![index; 1 + usize::from(index % 50 == 7)]);
-    let offered = Vec::from_iter(indexes.map(|index| unsigned(draft.parent(), index, &calls[index])));
-    let propose = || draft.propose(draft.steps(), 0, Vec::new(), offered.clone(), &|| true).unwrap();
+    same_of(draft, &Vec::from_iter(indexes.map(|index| unsigned(draft.parent(), index, &calls[index]))))
+}
+
+fn same_of(draft: &Draft, offered: &[Transaction]) -> Proposal {
+    let propose = || draft.propose(draft.steps(), 0, Vec::new(), offered.to_vec(), &|| true).unwrap();
     let serial = POOLS[0].install(propose);
     for pool in &POOLS[1..] {
         let Proposal { block, applied, set_aside } = pool.install(propose);
@@ -284,5 +287,39 @@ proptest! {
             (0..steps).for_each(|_| draft.step().unwrap());
             state = same_on_any_threads(&draft, &Vec::from_iter(calls.iter().map(Value::to_string))).applied.state;
         }
+    }
+}
+
+/// The calls fill several batches, and those of one envelope lie far apart.
+#[test]
+fn envelopes_with_payment_ids_give_the_same_on_any_threads_and_each_call_runs_once() {
+    const ENVELOPES: usize = 2400;
+    let mut state = founded(6, 1 << 40, true);
+    // It writes to one account. Each is a copy of its own in memory.
+    let call = |number: usize, index: usize, nonce: u128, signature: u8| {
+        let texts = (0..3).map(|at| format!("\u{3}\u{1}{0}\0p\u{1}{0}\0\0", char::from(48 + ((number + at) % 70) as u8)));
+        let (id, nonce) = ((number % 8 > 0).then(|| number.to_string()), Nonce((nonce << 32 | number as u128).to_be_bytes()));
+        let envelope = Envelope::new(member().public(), None, 9, nonce, id, texts).unwrap();
+        envelope.calls(None, Signature([signature; 64])).nth(index).unwrap()
+    };
+    let firsts = Vec::from_iter((0..ENVELOPES).map(|number| call(number, 0, 0, 0)));
+    // These share the first calls' copies, but every fifth has another signature.
+    let seconds = firsts.iter().enumerate().map(|(number, first)| {
+        first.envelope().unwrap().calls(None, Signature([u8::from(number % 5 == 0); 64])).nth(1).unwrap()
+    });
+    let again = (0..ENVELOPES).map(|number| call(number, 0, 0, 2));
+    let offered = Vec::from_iter(firsts.iter().cloned().chain(seconds).chain(again));
+    let with_ids = || (0..ENVELOPES).filter(|number| number % 8 > 0);
+    let repeats = Vec::from_iter((0..3).flat_map(|index| with_ids().map(move |number| call(number, index, 1, 0))));
+    for (offered, ran) in [(offered, 2 * ENVELOPES), (repeats, with_ids().count())] {
+        let applied = same_of(&state.draft().unwrap(), &offered).applied;
+        assert!(applied.receipts.iter().all(|it| it.outcome == Outcome::Succeeded));
+        assert_eq!(applied.receipts.len(), ran);
+        state = applied.state;
+        assert!(state.payment_keys().is_sorted() && state.payment_keys().len() == with_ids().count());
+    }
+    for number in with_ids() {
+        let record = state.payment(&member().public(), &number.to_string()).unwrap().unwrap();
+        assert_eq!([0, 1, 2].map(|index| record.ran(index).unwrap().1), [1, 1, 2]);
     }
 }
