@@ -297,8 +297,12 @@ fn envelopes_with_payment_ids_give_the_same_on_any_threads_and_each_call_runs_on
     let mut state = founded(6, 1 << 40, true);
     // It writes to one account. Each is a copy of its own in memory.
     let call = |number: usize, index: usize, nonce: u128, signature: u8| {
-        let texts = (0..3).map(|at| format!("\u{3}\u{1}{0}\0p\u{1}{0}\0\0", char::from(48 + ((number + at) % 70) as u8)));
-        let (id, nonce) = ((number % 8 > 0).then(|| number.to_string()), Nonce((nonce << 32 | number as u128).to_be_bytes()));
+        let texts = (0..3)
+            .map(|at| format!("\u{3}\u{1}{0}\0p\u{1}{0}\0\0", char::from(48 + ((number + at) % 70) as u8)));
+        let (id, nonce) = (
+            (!number.is_multiple_of(8)).then(|| number.to_string()),
+            Nonce((nonce << 32 | number as u128).to_be_bytes()),
+        );
         let envelope = Envelope::new(member().public(), None, 9, nonce, id, texts).unwrap();
         envelope.calls(None, Signature([signature; 64])).nth(index).unwrap()
     };
@@ -310,7 +314,8 @@ fn envelopes_with_payment_ids_give_the_same_on_any_threads_and_each_call_runs_on
     let again = (0..ENVELOPES).map(|number| call(number, 0, 0, 2));
     let offered = Vec::from_iter(firsts.iter().cloned().chain(seconds).chain(again));
     let with_ids = || (0..ENVELOPES).filter(|number| number % 8 > 0);
-    let repeats = Vec::from_iter((0..3).flat_map(|index| with_ids().map(move |number| call(number, index, 1, 0))));
+    let repeats =
+        Vec::from_iter((0..3).flat_map(|index| with_ids().map(move |number| call(number, index, 1, 0))));
     for (offered, ran) in [(offered, 2 * ENVELOPES), (repeats, with_ids().count())] {
         let applied = same_of(&state.draft().unwrap(), &offered).applied;
         assert!(applied.receipts.iter().all(|it| it.outcome == Outcome::Succeeded));

@@ -32,6 +32,7 @@ struct Folder {
     capacity: Option<u64>,
     writes: u64,
     read_bytes: u64,
+    uncached_bytes: u64,
     fail_from: Option<u64>,
 }
 
@@ -127,6 +128,11 @@ impl MemDisk {
     /// How many bytes have been read.
     pub fn read_bytes(&self) -> u64 {
         self.folder.lock().read_bytes
+    }
+
+    /// How many bytes a real disk would have dropped from the page cache.
+    pub fn uncached_bytes(&self) -> u64 {
+        self.folder.lock().uncached_bytes
     }
 
     /// The total size of the files.
@@ -387,6 +393,10 @@ impl DiskFile for MemFile {
     /// A third of the reads would have to wait.
     fn read_if_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
         offset % 3 != 1 && self.read_at(offset, buffer).is_ok()
+    }
+
+    fn uncache(&self, _: u64, length: u64) {
+        self.disk.folder.lock().uncached_bytes += length;
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -11,6 +11,7 @@ mod edit;
 mod outline;
 mod read;
 pub mod resident;
+mod spare;
 
 use stepwise_types::Hash;
 
@@ -28,6 +29,7 @@ pub use read::pairs_in_memory;
 pub const TILE_BYTES: u32 = 4 << 10;
 
 /// One version of a tile in memory, which has been checked against its hash.
+#[derive(Default)]
 #[repr(C)]
 pub struct Tile {
     bytes: Vec<u8>,
@@ -42,8 +44,10 @@ pub struct Tile {
 }
 
 impl Tile {
-    fn new(bytes: Vec<u8>, outline: Outline) -> Box<Self> {
-        Box::new(Self { bytes, is_used: true, checksum: None, outline, before: Default::default() })
+    /// Makes the rest anew from its bytes, without hashes. Damaged bytes give none, or a tile with another hash.
+    fn renew(&mut self, checksum: Option<u32>) -> Option<()> {
+        (self.is_used, self.checksum, self.before) = (true, checksum, Default::default());
+        self.outline.renew(&self.bytes).map(drop)
     }
 
     /// The only page that may hold `key`.

@@ -22,10 +22,11 @@ const TAIL_BYTES: usize = 8;
 const MOST_RUNS: usize = super::TILE_BYTES as usize;
 
 /// The shape of one tile.
+#[derive(Default)]
 #[repr(C)]
 pub struct Outline {
     /// The tile's hash, then each fork's two encoded summaries. A hash of zeros is yet to be computed.
-    sums: Box<[u8]>,
+    sums: Vec<u8>,
     /// The fork above all pages, or the only page.
     top: u16,
     rows: SmallVec<[Row; 6]>,
@@ -67,11 +68,21 @@ pub struct Hashing<'a> {
 impl Outline {
     /// That of a tile, with its prefix and size and without hashes. Damaged bytes give none, or one with another hash.
     pub fn of(tile: &[u8]) -> Option<(Self, Prefix, Totals)> {
-        let runs = runs(tile)?;
-        let (mut rows, mut sums) = (SmallVec::new(), SmallVec::from_slice(&[0; HASH_BYTES]));
-        let (top, bits, totals) = add(&runs, &mut rows, &mut sums);
+        let mut outline = Self::default();
+        outline.renew(tile).map(|(prefix, totals)| (outline, prefix, totals))
+    }
+
+    /// The same in this one's memory.
+    pub fn renew(&mut self, tile: &[u8]) -> Option<(Prefix, Totals)> {
+        let (runs, mut sums) = (runs(tile)?, SmallVec::from_slice(&[0; HASH_BYTES]));
+        self.rows = SmallVec::new();
+        let (top, bits, totals) = add(&runs, &mut self.rows, &mut sums);
         sums.extend_from_slice(&[0; TAIL_BYTES]);
-        Some((Self { sums: sums[..].into(), top, rows }, Prefix::new(runs[0].first, bits), totals))
+        self.top = top;
+        self.sums.clear();
+        self.sums.reserve_exact(sums.len());
+        self.sums.extend_from_slice(&sums);
+        Some((Prefix::new(runs[0].first, bits), totals))
     }
 
     /// The tile's hash.
@@ -162,7 +173,7 @@ impl Outline {
 
     /// The memory that it takes beyond its own size.
     pub fn heap_bytes(&self) -> usize {
-        self.sums.len() + if self.rows.spilled() { self.rows.capacity() * size_of::<Row>() } else { 0 }
+        self.sums.capacity() + if self.rows.spilled() { self.rows.capacity() * size_of::<Row>() } else { 0 }
     }
 
     fn hash_end(&self, page: usize) -> usize {

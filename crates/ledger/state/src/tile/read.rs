@@ -5,8 +5,9 @@ use std::{borrow::Cow, sync::Arc};
 use parking_lot::Mutex;
 
 use super::{
-    Hashing, Outline, Tile, capacity,
+    Hashing, Tile, capacity,
     resident::{Resident, Shelf, place},
+    spare,
 };
 use crate::{
     Range, Result, Tree,
@@ -158,48 +159,50 @@ impl Trie {
         waits: bool,
         Desk { made: patched, rehash, .. }: &mut Desk,
     ) -> Result<Vec<Option<Box<Tile>>>> {
+        let spares = Vec::from_iter(sources.iter().map(|(it, given)| {
+            let stored = it.stored.as_ref().filter(|_| given.is_none())?;
+            Some(spare::take(stored.address.location.size as usize))
+        }));
         // Every read is under way before the first is waited for.
-        let ask = |(it, given): &(&Wanted, Option<Vec<u8>>)| -> Result<_> {
-            let Some(stored) = it.stored.as_ref().filter(|_| given.is_none()) else { return Ok(None) };
-            let size = stored.address.location.size as usize;
-            let mut record = Vec::with_capacity(capacity(size));
-            record.resize(size, 0);
-            Ok(Some((stored.files.read_at_once(stored.address.location, &mut record)?, record)))
+        let ask = |((it, _), spare): (&(&Wanted, _), Option<Box<Tile>>)| -> Result<_> {
+            let Some((stored, mut tile)) = it.stored.as_ref().zip(spare) else { return Ok(None) };
+            tile.bytes.resize(stored.address.location.size as usize, 0);
+            Ok(Some((stored.files.read_at_once(stored.address.location, &mut tile.bytes)?, tile)))
         };
-        let asked = sources.iter().map(ask).collect::<Result<Vec<_>>>()?;
+        let asked = sources.iter().zip(spares).map(ask).collect::<Result<Vec<_>>>()?;
         let (mut tiles, mut checks) = (Vec::with_capacity(sources.len()), Vec::with_capacity(sources.len()));
         for ((Wanted { link, stored, .. }, given), asked) in sources.into_iter().zip(asked) {
             let location = link.location().unwrap_or_default();
             checks.push((location, &link.summary.hash));
-            let (bytes, checksum) = match stored.as_ref().zip(asked) {
-                None => (given.map_or_else(|| link.leaf(self).map(|bytes| bytes.to_vec()), Ok)?, None),
-                Some((_, (false, _))) if !waits => {
+            let (mut tile, checksum) = match stored.as_ref().zip(asked) {
+                None => {
+                    let bytes = given.map_or_else(|| link.leaf(self).map(|bytes| bytes.to_vec()), Ok)?;
+                    (Box::new(Tile { bytes, ..Tile::default() }), None)
+                }
+                Some((_, (false, tile))) if !waits => {
+                    spare::keep(tile);
                     tiles.push(None);
                     continue;
                 }
-                Some((stored, (is_read, mut record))) => {
+                Some((stored, (is_read, mut tile))) => {
+                    let record = &mut tile.bytes;
                     if !is_read {
-                        stored.files.read_into(location, &mut record)?;
+                        stored.files.read_into(location, record)?;
                     }
-                    if stored.patch.is_empty() {
-                        let checksum = crc32fast::hash(&record);
-                        (record, Some(checksum))
-                    } else {
-                        check_base(location, &stored.patch, &record)?;
+                    let checksum = stored.patch.is_empty().then(|| crc32fast::hash(record));
+                    if checksum.is_none() {
+                        check_base(location, &stored.patch, record)?;
                         patched.clear();
-                        patch_into(location, &stored.patch, &record, patched)?;
+                        patch_into(location, &stored.patch, record, patched)?;
                         record.clear();
                         record.reserve_exact(capacity(patched.len()));
                         record.extend_from_slice(patched);
-                        (record, None)
                     }
+                    (tile, checksum)
                 }
             };
-            let outline = Outline::of(&bytes);
-            matches(location, outline.is_some())?;
-            let mut tile = outline.map(|(outline, ..)| Tile::new(bytes, outline));
-            tile.iter_mut().for_each(|tile| tile.checksum = checksum);
-            tiles.push(tile);
+            matches(location, tile.renew(checksum).is_some())?;
+            tiles.push(Some(tile));
         }
         let mut hashing = Hashing::new(tiles.len(), rehash);
         tiles.iter_mut().flatten().for_each(|tile| hashing.add(&mut tile.outline, &tile.bytes));

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use super::Tile;
+use super::{Tile, spare};
 use crate::{
     format::Prefix,
     store::cache::{prefetch, prefetch_lines},
@@ -20,6 +20,9 @@ const SHELF_BITS: u32 = 6;
 
 /// A shelf doubles its buckets when they have more tiles than this on average.
 const BUCKET_TILES: usize = 2;
+
+/// Eviction has the processor load the tiles of so many buckets ahead.
+const AHEAD: usize = 6;
 
 /// What a store's tiles may take at first.
 const FIRST_LIMIT_BYTES: u64 = 2 << 30;
@@ -173,7 +176,12 @@ impl Shelf {
     /// Goes round the buckets, and drops the tiles that have not been used since the last round. Gives the bytes left.
     #[inline]
     fn evict(&mut self, limit_bytes: u64) -> u64 {
+        let mut ahead = 0..AHEAD;
         while self.bytes > limit_bytes {
+            for step in std::mem::replace(&mut ahead, AHEAD - 1..AHEAD) {
+                let Bucket(tiles) = &self.buckets[(self.hand + step) % self.buckets.len()];
+                tiles.iter().for_each(|(_, tile)| prefetch(&**tile));
+            }
             self.drop_from(self.hand, |_, tile| !std::mem::take(&mut tile.is_used));
             self.hand = (self.hand + 1) % self.buckets.len();
         }
@@ -182,12 +190,14 @@ impl Shelf {
 
     #[inline]
     fn drop_from(&mut self, bucket: usize, goes: impl Fn(u64, &mut Tile) -> bool) {
-        self.buckets[bucket].0.retain(|(place, tile)| {
-            let goes = goes(*place, tile);
-            if goes {
+        let (Bucket(tiles), mut at) = (&mut self.buckets[bucket], 0);
+        while let Some((place, tile)) = tiles.get_mut(at) {
+            if goes(*place, tile) {
                 (self.count, self.bytes) = (self.count - 1, self.bytes - tile.memory_bytes());
+                spare::keep(tiles.remove(at).1);
+            } else {
+                at += 1;
             }
-            !goes
-        });
+        }
     }
 }

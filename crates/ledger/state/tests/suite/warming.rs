@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stepwise_state::{Disk, Need, Range, Store};
+use stepwise_state::{Disk, Need, Range, Store, Tree};
 use stepwise_types::Hash;
 
 use crate::model::*;
@@ -103,4 +103,20 @@ fn reading_an_earlier_commit_fills_no_cache() {
     };
     let [_, first, again, latest] = [2, 0, 0, 2].map(|index| read_bytes(&trees[index]));
     assert!(first > 400_000 && again == first && latest == 0, "{first}, {again}, {latest}");
+}
+
+/// A file's first bytes are dead ones only if a sweep is going through it.
+#[test]
+fn pages_that_calls_wrote_stay_cached_when_others_in_their_file_die() {
+    let [by_calls, by_sweep] = [Tree::apply, Tree::apply_bulk].map(|apply| {
+        let (key, (disk, store)) = (|index: u32| index.to_be_bytes().to_vec(), new_store());
+        let items = (0..5000).map(|index| (key(index), Some(vec![7; 20_000]))).collect();
+        let tree = apply(&store.empty(), Range::Entries, items).unwrap();
+        store.commit(&tree, &[]).unwrap();
+        let before = disk.uncached_bytes();
+        let deleted = (0..5000).filter(|index| index % 5 > 0).map(|index| (key(index), None)).collect();
+        store.commit(&tree.apply(Range::Entries, deleted).unwrap(), &[]).unwrap();
+        disk.uncached_bytes() - before
+    });
+    assert!(by_calls < 1 << 20 && by_sweep > 40 << 20, "{by_calls} and {by_sweep}");
 }
