@@ -347,12 +347,13 @@ impl History {
         let file_bytes = self.0.retention.file_bytes();
         let packed = |body| pack::pack(*self.0.chain_id.get()?, body, receipts);
         // The device takes the receipts while the body is packed.
-        let (body, of_receipts) = rayon::join(
-            || body.map(|body| packed(body).unwrap_or_else(|| encode_large(body))),
-            || self.0.receipts.append(height, &encode_large(&receipts), file_bytes, durability),
-        );
-        let mut written = vec![of_receipts?];
-        written.extend(body.map(|it| self.0.bodies.append(height, &it, file_bytes, durability)).transpose()?);
+        let mut record = None;
+        let mut written = vec![rayon::in_place_scope(|scope| {
+            scope.spawn(|_| record = body.map(|body| packed(body).unwrap_or_else(|| encode_large(body))));
+            self.0.receipts.append(height, &encode_large(&receipts), file_bytes, durability)
+        })?];
+        written
+            .extend(record.map(|it| self.0.bodies.append(height, &it, file_bytes, durability)).transpose()?);
         if durability == Durability::Now {
             self.0.disk.sync_files(&written)?;
         }
