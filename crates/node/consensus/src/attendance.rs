@@ -92,7 +92,7 @@ impl Attendance {
 
     /// How many more validators are connected than a quorum needs.
     pub fn spare(&self) -> Option<usize> {
-        (self.link.connected.lock().len() + 1).checked_sub(self.committee.quorum())
+        (self.link.connected.borrow().len() + 1).checked_sub(self.committee.quorum())
     }
 
     pub fn connected(&self) -> Vec<PublicKey> {

@@ -12,9 +12,9 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
-use stepwise_host::runtime::Context;
+use stepwise_host::{runtime::Context, sim::in_order};
 use stepwise_types::PublicKey;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 /// How often the list of connected peers is refreshed.
 pub(super) const CENSUS_PERIOD: Duration = Duration::from_millis(250);
@@ -37,7 +37,7 @@ pub struct Link {
     pub(crate) sender: Sender,
     pub(crate) inbox: Inbox,
     pub(crate) directory: Arc<Mutex<Directory>>,
-    pub(crate) connected: Arc<Mutex<Vec<PublicKey>>>,
+    pub(crate) connected: watch::Sender<Vec<PublicKey>>,
     pub(crate) sides: Arc<Sides>,
     /// Only a simulation sets it.
     pub(crate) rewrite: Option<Arc<dyn Fn(Bytes) -> Bytes + Send + Sync>>,
@@ -99,12 +99,18 @@ impl Link {
     /// The validators that were connected a moment ago, sorted. On the sync and governance links, that includes
     /// peers that are about to be validators or have just been.
     pub fn peers(&self) -> Vec<PublicKey> {
-        self.connected.lock().clone()
+        self.connected.borrow().clone()
     }
 
     /// Whether `peer` was connected a moment ago.
     pub fn is_connected(&self, peer: &PublicKey) -> bool {
-        self.connected.lock().binary_search(peer).is_ok()
+        self.connected.borrow().binary_search(peer).is_ok()
+    }
+
+    /// Waits until it is not. A peer that is back within a moment may go unnoticed.
+    pub async fn disconnected(&self, peer: &PublicKey) {
+        let mut connected = self.connected.subscribe();
+        in_order(async { drop(connected.wait_for(|peers| peers.binary_search(peer).is_err()).await) }).await;
     }
 }
 

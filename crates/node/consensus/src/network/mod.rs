@@ -92,17 +92,17 @@ impl Channel {
 /// Who is connected, sorted.
 #[derive(Clone)]
 struct Census {
-    all: Arc<Mutex<Vec<PublicKey>>>,
+    all: watch::Sender<Vec<PublicKey>>,
     /// Those that belong to `committee`.
-    members: Arc<Mutex<Vec<PublicKey>>>,
+    members: watch::Sender<Vec<PublicKey>>,
     committee: Arc<Mutex<Committee>>,
 }
 
 impl Census {
     fn count_members(&self) {
         let committee = self.committee.lock();
-        let members = self.all.lock().iter().copied().filter(|peer| committee.has(peer)).collect();
-        *self.members.lock() = members;
+        let members = self.all.borrow().iter().copied().filter(|peer| committee.has(peer)).collect();
+        self.members.send_if_modified(|known| std::mem::replace(known, members) != *known);
     }
 }
 
@@ -146,7 +146,7 @@ impl Transport {
         })?;
 
         let committee = Arc::new(Mutex::new(founders.clone()));
-        let census = Census { all: Arc::default(), members: Arc::default(), committee };
+        let census = Census { all: Default::default(), members: Default::default(), committee };
         let mut builder =
             Builder { context: context.child("links"), network, validators: founders.members().len() };
         let quotas = [(0, 256), (1, 256), (2, 64), (3, 128), (4, 64), (5, 32)];
@@ -156,11 +156,11 @@ impl Transport {
         });
         let directory = Arc::new(Mutex::new(directory));
         sides.directory.get_or_init(|| directory.clone());
-        let link = |(sender, inbox), connected: &Arc<_>| Link {
+        let link = |(sender, inbox), connected: &watch::Sender<_>| Link {
             sender,
             inbox,
             directory: directory.clone(),
-            connected: Arc::clone(connected),
+            connected: connected.clone(),
             sides: sides.clone(),
             rewrite: None,
         };
@@ -293,7 +293,7 @@ impl Builder {
                 let peers = wire.check(Recipients::All).map(|all| all.recipients()).unwrap_or_default();
                 let mut peers: Vec<_> = peers.iter().map(to_public).collect();
                 peers.sort();
-                *census.all.lock() = peers;
+                census.all.send_if_modified(|known| std::mem::replace(known, peers) != *known);
                 census.count_members();
                 context.sleep(CENSUS_PERIOD).await;
             }

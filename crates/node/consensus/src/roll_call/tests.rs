@@ -38,7 +38,7 @@ fn pauses_ms(size: usize) -> Vec<u128> {
         let peers = identities.iter().map(|&peer| (peer, absent.clone())).collect();
         let (mut network, _links) =
             Network::start(&host, &keys[0], &genesis, machine.address(), &peers).await.unwrap();
-        let connected = Arc::new(Mutex::new(identities[1..quorum(size) - 1].to_vec()));
+        let connected = tokio::sync::watch::Sender::new(identities[1..quorum(size) - 1].to_vec());
         network.transport.roll_call.connected = connected.clone();
         let calls = Arc::new(Mutex::new(Vec::new()));
         let (seen, clock) = (calls.clone(), host.clone());
@@ -55,7 +55,7 @@ fn pauses_ms(size: usize) -> Vec<u128> {
 
         host.sleep(Duration::from_secs(10)).await;
         assert_eq!(*calls.lock(), []);
-        connected.lock().push(identities[size - 1]);
+        connected.send_modify(|peers| peers.push(identities[size - 1]));
         host.sleep(Duration::from_secs(60)).await;
         calls.lock().windows(2).map(|pair| (pair[1] - pair[0]).as_millis()).collect()
     })

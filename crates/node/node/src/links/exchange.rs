@@ -170,7 +170,11 @@ impl Source for Peer {
             if !link.send(self.identity, message.into()) {
                 return Err(SourceError("the quota for it is spent".to_owned()));
             }
-            read(&answer.await.map_err(|error| SourceError(error.to_string()))?)
+            tokio::select! {
+                biased;
+                answer = answer => read(&answer.map_err(|error| SourceError(error.to_string()))?),
+                () = link.disconnected(&self.identity) => Err(SourceError("its connection has ended".to_owned())),
+            }
         }
         .boxed()
     }

@@ -1,6 +1,7 @@
-//! What failing seeds have shown, as scripts. `journal/decisions/seeds-of-0.8.0.md` names the seeds.
+//! What failing seeds have shown, as scripts. `journal/decisions/seeds-of-0.8.0.md` and `seeds-of-0.9.0.md` name the seeds.
 
 use crate::recoveries::{ALL, apply, restore_to_the_start};
+use std::time::Duration;
 use stepwise_node::recorded_halt;
 use stepwise_sim::cluster::{BLOCK_TIME, Cluster, Folders, LastWitness, simulate};
 use stepwise_types::limits::EXPIRY_WINDOW;
@@ -214,5 +215,24 @@ fn a_newcomer_with_a_mark_of_another_branch_is_ready_only_on_its_operators_word(
         assert!(past(cluster) == old && cluster.held(4) + 2 >= cluster.held(0));
         cluster.console(&cluster.sites[4]).release(LastWitness::Gone).await.unwrap();
         cluster.until("it had a new mark", || past(cluster) != old).await;
+    });
+}
+
+/// Its time limit is 5 s, in which a chain of short blocks leaves the asker behind.
+#[test]
+fn a_question_ends_when_the_peers_that_have_it_are_killed() {
+    simulate(1, async |cluster| {
+        cluster.all_vote(ALL).await;
+        (1..4).for_each(|index| cluster.sites[index].machine.set_lag(Duration::from_secs(1)));
+        let (node, asked) = (cluster.node(0), cluster.host().elapsed());
+        let kill = async {
+            cluster.pass(Duration::from_millis(100)).await;
+            for index in 1..4 {
+                cluster.kill(index).await;
+            }
+        };
+        assert_eq!(futures::join!(node.ask_tip(0), kill).0, None);
+        let took = cluster.host().elapsed() - asked;
+        assert!(took < Duration::from_millis(500), "{took:?}");
     });
 }
