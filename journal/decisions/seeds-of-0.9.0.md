@@ -29,8 +29,8 @@ Remembering votes changes no verdict, since whatever differs from a known vote g
 
 ## The failures
 
-While the last fixes were made, **307 new seeds finished, of which 114 were of `features`, and 7 failed.** They began at 9800000, on four successive builds. Each failure broke a limit on time, and none was a loss, a fork or a wrong answer.
-The last 49 ran with every change below, and passed. Only four of those were of `features`, so they do not show that the failures have become rarer.
+While the last fixes were made, **319 new seeds finished, of which 116 were of `features`, and 7 failed.** They began at 9800000, on four successive builds. Each failure broke a limit on time, and none was a loss, a fork or a wrong answer.
+The last 61 ran with every change below, and passed. Only six of those were of `features`, so they do not show that the failures have become rarer.
 
 | Seeds | What the log shows | Change |
 |---|---|---|
