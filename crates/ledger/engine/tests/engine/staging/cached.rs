@@ -20,7 +20,7 @@ impl Follower {
 
 #[test]
 fn cold_stretches_lag_until_the_cursor_nears_them() {
-    for runtime in ["marrow-v2", "marrow-v3"] {
+    for runtime in ["marrow-v2", "marrow-v3", "marrow-v4"] {
         let mut follower = Follower::at_upload(runtime, &accounts(6000, 100), 8, 4);
         let header_bytes = follower.chain.state.tree().totals(stepwise_state::Range::Headers).bytes / 4;
         follower.stager.set_cache_room(CacheRoom { header_bytes, has_entries: false });
