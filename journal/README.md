@@ -126,6 +126,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [convert-once.md](decisions/convert-once.md) | End a chunk at a key, adopt it in one splice, and build registers whole |
 | [notice.md](decisions/notice.md) | Size the notice for the slowest validator, and spare that one the shadow run |
 | [saved-staging.md](decisions/saved-staging.md) | Convert from the upload on, keep that work level, and save it |
+| [staging-beyond-the-cache.md](decisions/staging-beyond-the-cache.md) | Cache and level only the staged work that the next chunks take |
 | [reading-ahead-in-a-fold.md](decisions/reading-ahead-in-a-fold.md) | Keep a fold's payments off the disk inside their block |
 | [cheap-trial.md](decisions/cheap-trial.md) | Convert in runs in the trial, and check the stored bytes |
 | [own-ledger.md](decisions/own-ledger.md) | Start a chain on one's own rules, and check each imported record by exporting it again |

@@ -65,7 +65,7 @@ A slow machine's pieces shrink, so that step could be most of each. The shadow r
 
 ## What stands in the way
 
-- **A fold's levelling reads the entries of every changed account.** If both trees exceed the page cache, it waits for the disk.
+- **A fold's levelling reads the entries of every changed account.** If both trees exceed the page cache, [only some stretches are kept level](staging-beyond-the-cache.md).
 - **A fold's large accounts are staged only from H - 1.** A validator that replays H waits for the giant, which is about a whole budget.
 - Groups stay in memory, up to 256 MB. By arithmetic that is about 100,000 steps, so a larger ledger is kept only in part.
 - A stretch with over 64 KB of cells, which only an upgrade with a pot can have, is reported to peers but not saved.
