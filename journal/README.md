@@ -119,6 +119,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [nothing-guessed-at-a-founding.md](decisions/nothing-guessed-at-a-founding.md) | Have users name a file's escapes, and let a genesis start held |
 | [tiles.md](decisions/tiles.md) | Keep the headers as the trie's own leaves of 4 KiB, and change them in place |
 | [memory.md](decisions/memory.md) | The page cache holds the ledger, and tiles get only what an upgrade would leave over |
+| [calls-on-real-machines.md](decisions/calls-on-real-machines.md) | Look payment ids up together, and why two cores have no idle one to give a block |
 | [one-pass.md](decisions/one-pass.md) | Give each call its turn at each account, in place of guessing and settling |
 | [no-forecasts.md](decisions/no-forecasts.md) | Give blocks fixed limits, and move the cursor by what validators report as staged |
 | [honest-weight.md](decisions/honest-weight.md) | One honest weight, and a capacity that operators choose |

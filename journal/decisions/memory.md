@@ -53,7 +53,7 @@ To get much further, a miss must handle less: one page and the hashes beside it,
 - **Dropping the tiles gained nothing at first.** The process shrank by 2.3 GiB, but its group was still charged for all of it. Nearly every huge page had one survivor, and the kernel splits such a page only slowly, taking from the page cache meanwhile.
 - **So I turned huge pages off, and returned freed memory every 30 s. That was worse.** On this machine a block took as long as before. On 60 machines it took 550 to 1,100 ms against 530, and over a third of its threads' time was the kernel's, mostly for new pages.
   With 650 MiB in use, the heap grew by 10 MB a second after each return, up to 2.9 GiB. I take it that the allocator goes on into the holes that the tiles had left.
-- **Reusing the buffers of evicted tiles gained nothing:** 15.2, 15.3 and 15.7 µs a call. It is in [experiments/](../../experiments/spare-branches).
+- **Reusing the buffers of evicted tiles gained nothing:** 15.2, 15.3 and 15.7 µs a call. It is in [experiments/](../../experiments/spare-branches). With prefetching it [gains 4%](calls-on-real-machines.md).
 - Evicting only some tiles frees hardly a page of the allocator's. So if the ledger or another process takes their share, they all go at once.
 - With a delay of -1 the allocator does not note what is freed, so it cannot return that later. The delay is now very long instead.
 - I blamed the trial's and the stager's own data for the heap. Neither was among its sixteen largest parts.

@@ -207,7 +207,7 @@ Blocks overran from the first loaded one, at 35 µs a call in the median. Slots 
 
 | Gap | Measurement | What would close it |
 |---|---|---|
-| **A call costs 33 to 35 µs of a block on these machines,** where the default capacity needs 25, and 12.5 at half speed. It causes the payday's overruns and the peak's failure | The median blocks above. Their threads use about one core of two | On 8 GiB nearly all tiles are [evicted](memory.md), and that path is no faster than 0.8.0's. Make it so, and use both cores |
+| **A call costs 33 to 35 µs of a block on these machines,** where the default capacity needs 25, and 12.5 at half speed. It causes the payday's overruns and the peak's failure | The median blocks above. Their threads use about one core of two | On 8 GiB nearly all tiles are [evicted](memory.md), and that path is no faster than 0.8.0's. Make it so. [The second core is not idle](calls-on-real-machines.md) |
 | **The slowest validator sets H to F,** unless it has finished in the notice | 9 blocks with one machine behind. The engine alone adopts all of v2 [in one block](convert-once.md) | One conversion for the trial and the stager, and a notice that is sized for both |
 | **Both trees of a fold do not fit the page cache** | 23% of the time waiting for the disk | Level from what blocks have in memory, and keep the second tree out of the cache |
 | **The notice is 198 of the 259 s** | Half had tried everything after 31 s | It is sized for the slowest trial, so the second gap again |
