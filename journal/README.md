@@ -318,7 +318,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [own-commit-spoils-staging.md](bugs/budget/own-commit-spoils-staging.md) | A node's own commit can cost it all that it has staged |
 | [pace-under-churn.md](bugs/budget/pace-under-churn.md) | Constant restarts slow the sweep and payments more than they should |
 | [payday-backlog.md](bugs/budget/payday-backlog.md) | A backlog never drains beside a slow validator (open) |
-| [replay-after-sample.md](bugs/budget/replay-after-sample.md) | A returning validator passes its budget in the block after it has timed a download (open) |
+| [replay-after-sample.md](bugs/budget/replay-after-sample.md) | A returning validator passes its budget in a replayed block (open) |
 | [replay-overruns-after-absence.md](bugs/budget/replay-overruns-after-absence.md) | Full blocks had too little margin on any machine (fixed for fast ones) |
 | [retry-behind-jobs.md](bugs/budget/retry-behind-jobs.md) | After a repair, large accounts kept a fold from being staged |
 | [seeds-of-the-new-pace.md](bugs/budget/seeds-of-the-new-pace.md) | What new seeds found in the new pace |

@@ -37,3 +37,17 @@ Every validator still tries every item before it reports ready.
 
 With eight cores, a host that had lost 60% of its time was 20 blocks behind and had not reached H. It said in each block that it was catching up, so the sweep went at the schedule's pace for good.
 One that is before H and over ten blocks behind now says nothing, and counts as away. If it has staged too little, its own replay [waits for that](../bugs/budget/lost-staging.md).
+
+## Figures
+
+Four two-core validators on one busy machine, with 3 million accounts, standard traffic and `marrow-v2`. One ran at half speed, and one was away from H - 3 until F.
+
+| Pieces sized by | The slow host's scan, s | An ordinary host's |
+|---|---|---|
+| Wall time, one run | About 33 | Not noted |
+| Processor time, five runs | 15 to 21 | 6.3 to 7.7 |
+
+The slow host's threads now use all that it has, in the one run where I counted them. It staged everything before H in all six runs, so this size shows nothing of the notice's length or of the skipped shadow run. Those are arithmetic, until a run at full size.
+
+**The commit after a splice** dropped the old ledger's files from the page cache, on one core. Another thread now does that. For 6 million accounts in one splice, three alternating runs took 80, 170 and 98 ms before, and 43, 49 and 66 after.
+I also meant to count the commit in the cap on a splice. But the cap follows the worst time of any validator, so one slow sync would halve the pace until F.
