@@ -45,9 +45,9 @@ Four two-core validators on one busy machine, with 3 million accounts, standard 
 | Pieces sized by | The slow host's scan, s | An ordinary host's |
 |---|---|---|
 | Wall time, one run | About 33 | Not noted |
-| Processor time, five runs | 15 to 21 | 6.3 to 7.7 |
+| Processor time, six runs | 15 to 21 | 6.0 to 7.7 |
 
-The slow host's threads now use all that it has, in the one run where I counted them. It staged everything before H in all six runs, so this size shows nothing of the notice's length or of the skipped shadow run. Those are arithmetic, until a run at full size.
+The slow host's threads now use all that it has, in the one run where I counted them. One run had an overrun, of 2.2 s, whose logs I did not keep. It was no replay. H was F in all seven runs, so this size shows nothing of the notice's length or of the skipped shadow run. Those are arithmetic, until a run at full size.
 
 **The commit after a splice** dropped the old ledger's files from the page cache, on one core. Another thread now does that. For 6 million accounts in one splice, three alternating runs took 80, 170 and 98 ms before, and 43, 49 and 66 after.
 I also meant to count the commit in the cap on a splice. But the cap follows the worst time of any validator, so one slow sync would halve the pace until F.

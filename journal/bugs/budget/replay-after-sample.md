@@ -29,6 +29,6 @@ On 60 machines, with the region away from H - 3 until F, the validators that ret
 A profile on one machine showed that touching the heap took half of the cores during such a wait, at a higher priority than the stager.
 
 **Changed.** Warming and the trial now let that wait pass, and awaited staging has a block's priority. A checkpoint, which reads all that a splice has adopted, has a low one. A start touches 1 GiB of heap, since the processes grew by about 600 MB in their first eight blocks.
-**No gain has been shown.** With 3 million accounts on one machine the wait at H - 1 was 403 to 480 ms before and 440 after, and no replay overran either way. That ledger is too small for the larger heap to apply.
+**No gain has been shown.** With 3 million accounts on one machine the wait at H - 1 was 403, 410 and 480 ms before, and 440 and 477 after, and no replay overran either way. That ledger is too small for the larger heap to apply.
 
 **Not built:** levelling everything before each replayed block after H. By arithmetic it moves the overruns from one block to another for v2, and adds to them in a fold. The cure is cheaper levelling, or cheaper calls.
