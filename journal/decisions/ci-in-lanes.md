@@ -58,6 +58,7 @@ The fuzzer compiles Cranelift again because `wasm-smith` turns on a feature of `
 | No barrier between the suites: one chain of networks, and one of computing | It gains at most 70 s. But `cargo build -p stepwise` would then run beside the Rust tests' nodes, and replace their program whenever its features differ from the workspace's |
 | A shorter wait in the test of 300 s | A client that believes the liar only after a while would pass |
 | A lane of its own for the networks on disk | With one place it ends last, and with two there are seven networks. So those tests choose their folder themselves |
-| A `--quick` without the long searches | It would need a list of about 100 tests to fit two cores |
+| A `--quick` with all 785 tests of the ledger and the policies | They took 234 s on eight idle cores, and one search alone took 132 s. Without 51 searches and floods, 1,037 of their 1,634 s remain. That part was not timed by itself |
+| Keeping compiled modules on disk for those tests, as the simulator does | Not tried. It may be the next gain, since most take about a second and each compiles its modules |
 
 **One lane on a disk.** The 20 tests of released data kill and restart networks in mid-migration, and judge no time. They now run on the build's disk on every machine.
