@@ -59,9 +59,9 @@ These are µs a call for calls, roots and the state's commit, on 20 million acco
 
 | Build | Processor time | Wall time |
 |---|---|---|
-| Before | 25.4, 26.0, 26.6, 25.7 | 10.5, 12.9, 12.8, 13.7 |
-| The first three changes | 19.8, 21.6, 21.6, 21.6 | 4.3, 10.5, 10.2, 9.9 |
-| And the envelopes' numbering. One run | 20.9 | 10.0 |
+| Before | 25.4, 26.0, 26.6, 25.7, 25.8 | 10.5, 12.9, 12.8, 13.7, 13.1 |
+| The first three changes | 19.8, 21.6, 21.6, 21.6, 21.1 | 4.3, 10.5, 10.2, 9.9, 10.1 |
+| And the numbering, with the reuse of tiles | 20.9, 21.1 | 10.0, 9.7 |
 
 The run of 4.3 lost far less than the others, by the time of its signatures. The history is not in this benchmark, so that change is not timed, nor is the rule for the page cache by itself. 0.8.0 has no envelopes, and was not run.
 
