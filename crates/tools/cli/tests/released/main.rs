@@ -40,6 +40,23 @@ release!(v0_5_0, "0.5.0", recorded_writes: 66);
 release!(v0_6_0, "0.6.0", recorded_writes: 66);
 release!(v0_7_0, "0.7.0", recorded_writes: 66);
 release!(v0_8_0, "0.8.0", recorded_writes: 66);
+release!(v0_9_0, "0.9.0", recorded_writes: 66);
+
+#[test]
+fn a_ledger_of_ones_own_exports_the_same_rows_and_plays_its_own_traffic() {
+    let network = Network::with_genesis(|dir| {
+        unpack("0.9.0", dir);
+        for folder in ["net", "genesis"] {
+            fs::remove_dir_all(dir.join(folder)).unwrap();
+        }
+        fs::rename(dir.join("own/genesis"), dir.join("genesis")).unwrap();
+        fs::rename(dir.join("own/keys"), dir.join("genesis/keys")).unwrap();
+    });
+    let rows = printed(network.path(), "export --snapshot own/snapshot");
+    assert_eq!(rows, fs::read(network.path().join("own/rows.jsonl")).unwrap());
+    let load = network.start("load --dir net --rate 20 --duration 1s").wait().sound_report();
+    assert!(count(&load["writes"]["final"]) > 0 && load["writes"]["failed"] == 0, "{load}");
+}
 
 #[test]
 fn a_network_that_0_4_0_founded_takes_protocol_2_and_has_every_validator_replaced() {
@@ -173,6 +190,9 @@ fn check_network(version: &str) {
         let block = network.ask(node, async |it| it.block(count(&last["height"]), Duration::ZERO).await);
         assert_eq!(block.unwrap().state_root.to_string(), last["state_root"]);
     }
+    if network.path().join("paid.json").exists() {
+        check_paid_file(&network);
+    }
     let load = network.load();
     finish_migration(&network);
     load.finish();
@@ -191,6 +211,15 @@ fn check_network(version: &str) {
     if network.path().join("net/follower").exists() {
         check_follower(&network);
     }
+}
+
+/// Sending the file again gives the outcomes of the release's own run.
+fn check_paid_file(network: &Network) {
+    let paid: Value = serde_json::from_slice(&fs::read(network.path().join("paid.json")).unwrap()).unwrap();
+    let file = "--file salaries.csv --decimals 0 --payment-id june";
+    let again =
+        network.start(&format!("tx send {file} --key genesis/keys/0.key --node {}", network.apis())).wait();
+    assert_eq!(again.json, paid, "{}", again.stderr);
 }
 
 fn check_follower(network: &Network) {
@@ -227,16 +256,20 @@ fn check_closed_period_and_owners(network: &Network, api: &str) {
     assert_eq!(ask(format!("feed --owner {owner} --from {first} --limit 5"))["calls"], feed["calls"]);
 }
 
+fn printed(dir: &Path, line: &str) -> Vec<u8> {
+    Command::new(env!("CARGO_BIN_EXE_stepwise"))
+        .args(line.split(' '))
+        .current_dir(dir)
+        .output()
+        .unwrap()
+        .stdout
+}
+
 fn check_files(version: &str, writes: u64) {
     let folder = tempfile::tempdir().unwrap();
     let dir = folder.path();
     unpack(version, dir);
     run(dir, "snapshot status snapshot");
-    let export = Command::new(env!("CARGO_BIN_EXE_stepwise"))
-        .args(["export", "--snapshot", "snapshot"])
-        .current_dir(dir)
-        .output()
-        .unwrap();
     // Earlier releases did not mark the first and the last row with tabs. A value's own tabs are escaped.
     let mark = if version < "0.8.0" { "" } else { "\t" };
     let rows = |text: &[u8]| -> BTreeSet<String> {
@@ -244,15 +277,13 @@ fn check_files(version: &str, writes: u64) {
     };
     let mut right = rows(&fs::read(dir.join("rows.jsonl")).unwrap());
     right.extend((version == "0.7.0").then(|| KEYS_OF_0_7_0.to_owned()));
-    // The later chains have a changed block time and a way back, which blanks in the first row now note.
-    let note = format!("{}\t}}\n", " ".repeat(if version < "0.7.0" { 0 } else { 8 + 32 }));
-    let exported = String::from_utf8(export.stdout).unwrap();
+    // These chains have a changed block time and a way back, which blanks in the first row have noted since 0.9.0.
+    let note = format!("{}\t}}\n", " ".repeat(if matches!(version, "0.7.0" | "0.8.0") { 8 + 32 } else { 0 }));
+    let exported = String::from_utf8(printed(dir, "export --snapshot snapshot")).unwrap();
     assert!(exported.split_inclusive('\n').next().unwrap().ends_with(&note));
     assert_eq!(rows(exported.replacen(&note, "\t}\n", 1).as_bytes()), right);
     if let Ok(balances) = fs::read(dir.join("balances.jsonl")) {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_stepwise"));
-        let again = command.args(["snapshot", "balances", "snapshot"]).current_dir(dir).output().unwrap();
-        assert_eq!(rows(&again.stdout), rows(&balances));
+        assert_eq!(rows(&printed(dir, "snapshot balances snapshot")), rows(&balances));
     }
     assert_eq!(start(dir, "load --judge record.jsonl").wait().sound_report()["writes"]["final"], writes);
 }
