@@ -1,4 +1,4 @@
-# Every format of 0.8.0, and the test that pins it
+# Every format of 0.9.0, and the test that pins it
 
 [The manual](../../docs/reference/formats.md) lists the main formats. This is the whole list, for whoever changes one.
 
@@ -27,6 +27,10 @@ A change here forks a chain, so the version is part of what is hashed, as in `st
 | Also in protocol 4: the message `Due`, with the tag 9, a schedule's number, the count of records passed, and the positions of those skipped | `engine/tests/engine/golden_4.rs` |
 | The paths on which protocols 1 to 4 differ from each other and from a later one | `engine/tests/engine/golden_corners.rs` |
 | Protocol 5: its row, what its blocks do, and its records `past-code/`, `former-owner/` and `changed-accounts/` | `types/src/protocol.rs`, `engine/tests/engine/golden_5.rs`, released. Its rule on nonces after a loss changes no bytes, and `sim/tests/nodes/void.rs` tests it |
+| Protocol 6: its row, its prices, what its blocks do, the raise to it, and its records `link/`, `payment/`, `written/`, `capacity`, `filing-whole` and `jobs-newest-first` | `types/src/protocol.rs`, `engine/src/weight/table.rs`, `engine/tests/engine/golden_6.rs`, released |
+| Also in protocol 6: an envelope (`stepwise-tx-v3`), a block's list of calls, the records `payment-id/` and `payment-queue/`, and their hash in a successor's genesis (`stepwise-payment-ids-v1`) | `types/tests/envelopes.rs`, `engine/tests/engine/envelopes.rs`, `engine/tests/engine/golden_6.rs` |
+| Also in protocol 6: the records `handover/` and `handed-over/`, and the message that raises the protocol | `engine/tests/engine/owners.rs`, `types/tests/golden.rs` |
+| Since 0.9.0: a validator's answer to a nonce (`stepwise-attestation-v1`), and a checkpoint (`stepwise-term-v1`) | `trust/src/attestation.rs`, `chain/tests/chain/epochs.rs` |
 | The first 8 bytes of a client's nonce, which name the chain, the member and any start. No node reads them | The outside test `test_paying.py` |
 | A validator's signed answer (`stepwise-answer-v1`) | `types/src/api/proof.rs` |
 | The motions of protocol 2, and the records of an epoch and of a correction | `types/tests/golden.rs` |
@@ -55,6 +59,7 @@ A release that changes an existing one says so in its upgrade steps.
 | A pace report, and on the same link a validator's clock and its staged steps | `node/tests/golden.rs` |
 | Sync requests and responses, for changed pages, handovers, proposed recoveries and leave to stop too; state chunks | `chain/tests/chain/golden.rs`, `chain/tests/chain/epochs.rs`, `state/tests/suite/golden.rs`, `node/src/links/exchange.rs` |
 | Since 0.8.0, the sync requests 15 to 18: a seal with its recoveries, those who leave with a witness, the next block held, and the last block run. The responses 13 and 14 answer the last two | `chain/tests/chain/golden.rs` |
+| Since 0.9.0, the sync requests 19 and 20 and the response 15, for answers to a nonce | The same |
 | The HTTP API | openapi.json, which must equal what a node serves |
 | Votes, certificates and the handshake | The exact version of commonware in `Cargo.toml` |
 
@@ -64,11 +69,14 @@ No test pins the channels' quotas, which are in `consensus/src/network/mod.rs`.
 
 | Format | Its version is | Pinned by |
 |---|---|---|
-| The state store: manifest, pages, patches, deltas | 3, or 4 while it has cells, after `stepwise-state` in `manifest` | `state/tests/suite/golden.rs`, released |
+| The state store: manifest, pages, patches, deltas | 5 with tiles. Before protocol 6 it is 3, or 4 while it has cells, after `stepwise-state` in `manifest` | `state/tests/suite/golden.rs`, released |
 | History | After `SWHIST`, in each file | `chain/tests/chain/golden.rs`, released |
 | A packed block, in the history from protocol 4 on and in a history archive: the signers' keys, the nonces and signatures, and Zstandard columns, in frames of up to 512 KiB, with the rest of the body and with the receipts, less their ids | The byte after `ffffffff` | `chain/tests/chain/history_archive.rs` |
 | A history archive. `FIRST-LAST.blocks` has an index's length and SHA-256, that index with each header and seal, and the packed blocks. `chain-HASH` has the handovers and the genesis document. An index, a block and a chain file may each take 64 MiB | After `SWARCH` | The same |
-| The latest commit of the state, which may not be durable | `stepwise-latest-v1` in `manifest.latest` | `state/tests/suite/checkpoints.rs` |
+| The latest commit of the state, which may not be durable | `stepwise-latest-v1` in `manifest.latest`, or `v2` with tiles | `state/tests/suite/checkpoints.rs` |
+| Saved staging, since 0.9.0. It is a cache, and what fails a check is left out | `stepwise-staged-v1` in `state/staged` | No bytes are pinned. 0.9.0's released network has one in each home |
+| `last-votes` in a witness's home, since 0.9.0 | Not marked | `witness/src/tests/formats.rs` |
+| `progress.json` of `upgrade run`, the access log, and a module's section `stepwise-traffic`, since 0.9.0 | Not marked | Released, for the section alone |
 | A pack of consensus. The plain folders of earlier releases move into it at the first start, and `node release` moves them back | 1, after `SWPACK` in each frame | `host/src/runtime/pack/tests.rs` |
 | The vote record and recent blocks | `v1-` in each folder's name. A later term's folders also have `-termN` | `consensus/tests/network/formats.rs`, released |
 | A snapshot, archive or genesis folder. Since 0.8.0 a snapshot has its last blocks, and may name the `first_block` | `format` in `snapshot.json` | `chain/tests/chain/golden.rs`, released |

@@ -322,7 +322,7 @@ const PROTOCOL_5: Rules = Rules {
     ..PROTOCOL_4
 };
 
-/// Not released yet, so its rules and its fingerprint may still change.
+/// Released with 0.9.0.
 const PROTOCOL_6: Rules = Rules {
     version: 6,
     fingerprint: "57477085ee061a31ee2924fe76b9e36bb418dea7e3816f0035740ec4e1700126",
@@ -498,6 +498,8 @@ mod tests {
 
     #[test]
     fn the_newest_fingerprint_leaves_no_rule_out() {
+        // It is released, so a new rule needs a new row, and this hash then takes only these bytes.
+        assert_eq!(encode(&TABLE[5]).len(), 4 + 4 * 8 + 58);
         let hash = Hash::of_parts(&[b"stepwise-rules-v5", &encode(&TABLE[5])]);
         assert_eq!(hash.to_string(), TABLE[5].fingerprint);
     }

@@ -48,3 +48,16 @@ impl Challenge {
         self.term == committee.id() && BTreeSet::from_iter(validators).len() >= committee.quorum()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_attestation_is_pinned() {
+        let key = SecretKey::from_seed([1; 32]);
+        let answer = Challenge { term: Hash([2; 32]), nonce: Hash([3; 32]) }.attest(&key);
+        let signed = [&b"stepwise-attestation-v1"[..], &[2; 32], &[3; 32]].concat();
+        assert_eq!(encode(&answer), encode(&(key.public(), key.sign(&signed))));
+    }
+}

@@ -2,7 +2,7 @@
 
 use super::Usage;
 
-/// The honest table. `scripts/benchmarks/fit_weights.py` writes the numbers, which are protocol 6's for good once that is released.
+/// The honest table. `scripts/benchmarks/fit_weights.py` wrote the numbers. They are protocol 6's, so new ones need a new protocol.
 pub const PRICES: Usage = Usage {
     calls: 966_000,
     signatures: 1_190_000,

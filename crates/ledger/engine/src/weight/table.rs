@@ -40,7 +40,15 @@ impl Table {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use stepwise_types::Protocol;
+    use stepwise_types::{Hash, Protocol, encode};
+
+    #[test]
+    fn the_prices_of_protocol_6_are_pinned() {
+        let rules = Protocol::numbered(6).unwrap().rules().unwrap();
+        let prices = |bytes| Vec::from_iter(Table::for_bytes(rules, bytes).prices.counters());
+        let hash = Hash::of(&encode(&[4 << 30, (4 << 30) + 1].map(prices)));
+        assert_eq!(hash.to_string(), "a966f5bf128d65328dd65586d3bc2c2e0783950c7167f24f6bbf87a0ba025143");
+    }
 
     #[test]
     fn all_but_headers_weigh_the_disk_once_they_cannot_be_cached() {

@@ -66,7 +66,8 @@ pub fn use_every_feature(chain: &mut Chain) -> [String; 2] {
     pay_with_a_later_key_and_a_long_life(chain);
     let height = block_times::schedule(chain, 1000, 0, 3);
     chain.idle_until(height);
-    ["keys/", "timing", "transaction/"].into_iter().for_each(|prefix| assert_stored(chain, prefix));
+    let outcomes = if chain.state.rules().has_one_payment_identity { "payment/" } else { "transaction/" };
+    ["keys/", "timing", outcomes].into_iter().for_each(|prefix| assert_stored(chain, prefix));
 
     // Each header names its parent, so the last one pins them all.
     let position = json!({"position": {"owner": member().public()}}).to_string();

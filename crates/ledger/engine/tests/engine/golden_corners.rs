@@ -117,6 +117,10 @@ pub fn pin_of_jobs(protocol: u32, module: &str) -> String {
     let chain =
         &mut Chain::on_protocol(protocol, &[accounts(30, 40), vec![("treasury".into(), 0, vec![])]].concat());
     migrate(chain, &["0.7.0/marrow-v2", "0.7.0/marrow-v3", "0.7.0/marrow-v4"]);
+    // The merge outweighs a hundred transfers.
+    if chain.state.rules().weighs_honestly {
+        assert_eq!(chain.decide(Action::BlockWeight(100_000_000)), None);
+    }
     for currency in ["HRK", "EUR"] {
         let call =
             json!({"add_currency": {"currency": currency, "decimals": 2, "issuer": member().public()}});

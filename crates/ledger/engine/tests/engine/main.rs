@@ -13,6 +13,7 @@ mod fold;
 mod golden;
 mod golden_4;
 mod golden_5;
+mod golden_6;
 mod golden_corners;
 mod keys;
 mod links;

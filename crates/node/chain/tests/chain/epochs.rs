@@ -372,6 +372,8 @@ fn the_encoding_is_pinned() {
         panic!("the epoch did not change");
     };
     assert_eq!(encode(handover), encode(&(0u8, 1u64, &last.header, &last.seal, proof, ledger)));
+    let term = encode(&(b"stepwise-term-v1", 1u64, 0u8, last.header.hash(), 0u8));
+    assert_eq!(handover.checkpoint(), stepwise_types::Hash::of(&term));
     let list = encode(&(1u32, handover));
     assert_eq!(
         machine.history.read("handovers").unwrap(),

@@ -84,6 +84,17 @@ fn a_word_is_pinned() {
 }
 
 #[test]
+fn the_last_votes_are_pinned() {
+    let (home, identity) = (tempdir().unwrap(), SecretKey::from_seed([1; 32]).public());
+    let (votes, chain_id) = (crate::last_votes::LastVotes::read(home.path()), Hash([2; 32]));
+    let place = stepwise_signer::Place { term: Hash([3; 32]), voted: 7, finalized: 6, ..Default::default() };
+    votes.note(Owner { chain_id, identity }, place);
+    votes.store().unwrap();
+    let expected = stepwise_types::encode(&vec![(format!("{identity}-on-{chain_id}"), place)]);
+    assert_eq!(fs::read(home.path().join("last-votes")).unwrap(), expected);
+}
+
+#[test]
 fn wards_a_marks_writer_and_a_trails_number_are_pinned() {
     let (home, identity) = (tempdir().unwrap(), SecretKey::from_seed([1; 32]).public());
     let (wards, chain_id) = (Wards::of(home.path()), Hash([2; 32]));
