@@ -140,32 +140,32 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 
 | File | Subject |
 |---|---|
-| [regions-on-one-machine.md](decisions/regions-on-one-machine.md) | A benchmark of 13 uneven validators that 0.8.0 fails, and the old pace beside the new |
-| [cost-of-the-fixes-of-wrong-answers.md](decisions/cost-of-the-fixes-of-wrong-answers.md) | The fixes of wrong answers beside 0.8.0 |
-| [cost-of-the-api.md](decisions/cost-of-the-api.md) | The HTTP server has no part worth a new design |
-| [cost-of-marks-and-schemas.md](decisions/cost-of-marks-and-schemas.md) | What marks, steady clocks and schemas cost the main job |
-| [bad-day.md](decisions/bad-day.md) | The bad day on 60 machines |
-| [where-the-time-goes.md](decisions/where-the-time-goes.md) | Each phase of the bad day beside its limit, and what the machines did meanwhile |
-| [runs-of-0.9.0.md](decisions/runs-of-0.9.0.md) | The bad day and the peak on 60 machines, before and after the last fixes of 0.9.0 |
-| [cost-of-a-peer.md](decisions/cost-of-a-peer.md) | What each peer costs |
-| [whole-job-at-marrows-size.md](decisions/whole-job-at-marrows-size.md) | The whole job on 120 million accounts |
-| [read-speed.md](decisions/read-speed.md) | Reads and proofs on one core |
-| [runs-from-0.5-to-0.7.md](decisions/runs-from-0.5-to-0.7.md) | Measurements of 0.5.0, and of the builds that led to 0.7.0 |
-| [thousand-validators-again.md](decisions/thousand-validators-again.md) | A thousand validators on 0.7.0 |
-| [feature-times.md](decisions/feature-times.md) | The time that each feature of 0.7.0 takes |
-| [first-version.md](decisions/first-version.md) | Timing the first version, which later ones are measured against |
-| [cost-of-0.6.md](decisions/cost-of-0.6.md) | Timing the fixes of 0.6.0 against 0.5.0 |
-| [earlier-runs.md](decisions/earlier-runs.md) | Benchmarks of earlier versions: Marrow's size, high rates, the Polkadot SDK, a fold's blocks, the store and the tools |
-| [upgrade-day.md](decisions/upgrade-day.md) | Playing through an upgrade on real processes, with timed scenarios |
-| [sixty-validators.md](decisions/sixty-validators.md) | Migrating 20 million accounts on 60 two-core machines |
-| [cost-of-the-members-fixes.md](decisions/cost-of-the-members-fixes.md) | What the fixes against one member's calls cost |
-| [cost-of-the-later-fixes.md](decisions/cost-of-the-later-fixes.md) | What the fixes of the API and the pace cost |
-| [cost-of-the-reserve.md](decisions/cost-of-the-reserve.md) | What the reserve, and downloads in turn, cost |
-| [cost-of-the-margin.md](decisions/cost-of-the-margin.md) | What the margin, the lists of owners and the guards against panics cost |
-| [cost-of-0.8.md](decisions/cost-of-0.8.md) | What 0.8.0's fixes cost in capacity, memory and availability |
+| [regions-on-one-machine.md](runs/regions-on-one-machine.md) | A benchmark of 13 uneven validators that 0.8.0 fails, and the old pace beside the new |
+| [cost-of-the-fixes-of-wrong-answers.md](runs/cost-of-the-fixes-of-wrong-answers.md) | The fixes of wrong answers beside 0.8.0 |
+| [cost-of-the-api.md](runs/cost-of-the-api.md) | The HTTP server has no part worth a new design |
+| [cost-of-marks-and-schemas.md](runs/cost-of-marks-and-schemas.md) | What marks, steady clocks and schemas cost the main job |
+| [bad-day.md](runs/bad-day.md) | The bad day on 60 machines |
+| [where-the-time-goes.md](runs/where-the-time-goes.md) | Each phase of the bad day beside its limit, and what the machines did meanwhile |
+| [runs-of-0.9.0.md](runs/runs-of-0.9.0.md) | The bad day and the peak on 60 machines, before and after the last fixes of 0.9.0 |
+| [cost-of-a-peer.md](runs/cost-of-a-peer.md) | What each peer costs |
+| [whole-job-at-marrows-size.md](runs/whole-job-at-marrows-size.md) | The whole job on 120 million accounts |
+| [read-speed.md](runs/read-speed.md) | Reads and proofs on one core |
+| [runs-from-0.5-to-0.7.md](runs/runs-from-0.5-to-0.7.md) | Measurements of 0.5.0, and of the builds that led to 0.7.0 |
+| [thousand-validators-again.md](runs/thousand-validators-again.md) | A thousand validators on 0.7.0 |
+| [feature-times.md](runs/feature-times.md) | The time that each feature of 0.7.0 takes |
+| [first-version.md](runs/first-version.md) | Timing the first version, which later ones are measured against |
+| [cost-of-0.6.md](runs/cost-of-0.6.md) | Timing the fixes of 0.6.0 against 0.5.0 |
+| [earlier-runs.md](runs/earlier-runs.md) | Benchmarks of earlier versions: Marrow's size, high rates, the Polkadot SDK, a fold's blocks, the store and the tools |
+| [upgrade-day.md](runs/upgrade-day.md) | Playing through an upgrade on real processes, with timed scenarios |
+| [sixty-validators.md](runs/sixty-validators.md) | Migrating 20 million accounts on 60 two-core machines |
+| [cost-of-the-members-fixes.md](runs/cost-of-the-members-fixes.md) | What the fixes against one member's calls cost |
+| [cost-of-the-later-fixes.md](runs/cost-of-the-later-fixes.md) | What the fixes of the API and the pace cost |
+| [cost-of-the-reserve.md](runs/cost-of-the-reserve.md) | What the reserve, and downloads in turn, cost |
+| [cost-of-the-margin.md](runs/cost-of-the-margin.md) | What the margin, the lists of owners and the guards against panics cost |
+| [cost-of-0.8.md](runs/cost-of-0.8.md) | What 0.8.0's fixes cost in capacity, memory and availability |
 | [cost-of-the-door.md](decisions/cost-of-the-door.md) | What a call costs before its block |
-| [cheap-calls-beside-0.8.0.md](decisions/cheap-calls-beside-0.8.0.md) | Tiles and one pass miss five of six musts |
-| [comparing-records-costs-the-modules-time.md](decisions/comparing-records-costs-the-modules-time.md) | A full comparison of records costs what the modules take |
+| [cheap-calls-beside-0.8.0.md](runs/cheap-calls-beside-0.8.0.md) | Tiles and one pass miss five of six musts |
+| [comparing-records-costs-the-modules-time.md](runs/comparing-records-costs-the-modules-time.md) | A full comparison of records costs what the modules take |
 | [comparing-in-batches.md](decisions/comparing-in-batches.md) | Compare records in batches, on a module that counts only a bound of its gas |
 | [one-read.md](decisions/one-read.md) | The reference follows the sweep, and recounts only what calls have changed |
 
@@ -173,116 +173,116 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 
 | File | Subject |
 |---|---|
-| [scripts-of-0.8.0.md](decisions/scripts-of-0.8.0.md) | The scripts of earlier bugs before 0.8.0's release |
-| [verdicts-on-forks.md](decisions/verdicts-on-forks.md) | Which suspected forks remain open |
-| [release-0.7.0.md](decisions/release-0.7.0.md) | The checks before 0.7.0's release |
-| [newcomer-operator.md](decisions/newcomer-operator.md) | An operator's trial of the ceremony and the dashboard |
-| [newcomer-developer.md](decisions/newcomer-developer.md) | A newcomer's trial: a bank's developer |
-| [newcomer-author.md](decisions/newcomer-author.md) | An author's trial of a way back and a pot |
-| [seeds-of-the-release.md](decisions/seeds-of-the-release.md) | The simulator's seeds for 0.7.0 |
-| [bugs-found-by-simulation.md](decisions/bugs-found-by-simulation.md) | Simulating whole clusters from a seed |
-| [changes-of-roster-by-seed.md](decisions/changes-of-roster-by-seed.md) | Changing the roster from a seed, with crashes at an epoch's end |
-| [bugs-found-by-chaos.md](decisions/bugs-found-by-chaos.md) | Injecting faults into real processes |
-| [wide-area-faults.md](decisions/wide-area-faults.md) | Injecting faults on separate machines in four regions |
-| [fuzzing.md](decisions/fuzzing.md) | Fuzzing the parsers and the rewriter, and testing the fuzzer with planted bugs |
-| [review-findings.md](decisions/review-findings.md) | A model's reading of code that it had not written |
-| [review-of-0.5.md](decisions/review-of-0.5.md) | A model's review of the change from 0.4.0: how time is counted, and which tests changed |
-| [contradictions.md](decisions/contradictions.md) | A model's list of places where the manual contradicted itself |
-| [dependencies-runtime.md](decisions/dependencies-runtime.md) | Reading the runtime, the signatures and the API beside their libraries' source |
-| [dependencies-consensus.md](decisions/dependencies-consensus.md) | A model's reading of consensus and the node against commonware's source |
-| [newcomer-trials.md](decisions/newcomer-trials.md) | A model's trials as an author and an operator, from the docs alone |
-| [trial-of-authoring.md](decisions/trial-of-authoring.md) | A trial of the authoring guide |
-| [trial-of-clients-and-commands.md](decisions/trial-of-clients-and-commands.md) | A trial of the clients and the operators' commands |
-| [trial-of-witnesses.md](decisions/trial-of-witnesses.md) | A trial of witnesses and recovery by a careless operator |
-| [trial-of-the-promises.md](decisions/trial-of-the-promises.md) | A trial of the promises under faults |
-| [trial-of-the-way-back.md](decisions/trial-of-the-way-back.md) | A trial of the way back and of the validators' trial |
-| [trial-of-the-pace-and-the-pool.md](decisions/trial-of-the-pace-and-the-pool.md) | A trial of the pace, the pool and the fold |
-| [second-trial-of-authoring.md](decisions/second-trial-of-authoring.md) | Second trial of authoring |
-| [trial-of-syncs-and-archive.md](decisions/trial-of-syncs-and-archive.md) | A trial of fewer syncs, sync in place, the archive and the block time |
-| [trial-of-a-banks-day.md](decisions/trial-of-a-banks-day.md) | A trial of a bank's day |
-| [trial-of-work-across-accounts.md](decisions/trial-of-work-across-accounts.md) | A new author's trial of work across accounts |
-| [trial-of-the-promises-on-60-machines.md](decisions/trial-of-the-promises-on-60-machines.md) | The promises under faults on 60 machines, for 0.7.0 |
-| [trial-of-the-promises-on-60-machines-for-0.9.0.md](decisions/trial-of-the-promises-on-60-machines-for-0.9.0.md) | The same for 0.9.0, with faults in the notice and at the splice |
-| [leads-of-the-fixes-testers.md](decisions/leads-of-the-fixes-testers.md) | What the testers of the fixes suspected and did not try |
-| [leads-on-the-later-fixes.md](decisions/leads-on-the-later-fixes.md) | What readers and testers of the later fixes suspected |
-| [contradictions-in-the-manual.md](decisions/contradictions-in-the-manual.md) | The twelve contradictions in 0.7.0's manual |
-| [forced-triggers.md](decisions/forced-triggers.md) | Tests for triggers that no test forced (K166) |
-| [what-is-still-untried.md](decisions/what-is-still-untried.md) | What 0.7.0 had never tried, and what still is untried (K156, K167, K168) |
-| [traced-seeds.md](decisions/traced-seeds.md) | The failing seeds of 0.7.0, traced (K148 to K154) |
-| [third-outside-tests.md](decisions/third-outside-tests.md) | What outside tests of commit 1cd20c70 covered |
-| [verdicts.md](decisions/verdicts.md) | A verdict on each suspected bug of 0.7.0 |
-| [seeds-of-0.8.0.md](decisions/seeds-of-0.8.0.md) | The seeds of 0.8.0 |
-| [overruns-in-the-seeds-of-0.8.0.md](decisions/overruns-in-the-seeds-of-0.8.0.md) | Overruns, short blocks and late returns in the seeds of 0.8.0 |
-| [seeds-with-saved-staging.md](decisions/seeds-with-saved-staging.md) | New seeds with saved staging and the splice |
-| [seeds-of-0.9.0.md](decisions/seeds-of-0.9.0.md) | The seeds of 0.9.0, and what a seed costs |
-| [release-0.8.0.md](decisions/release-0.8.0.md) | The checks before 0.8.0's release |
-| [fourth-outside-tests.md](decisions/fourth-outside-tests.md) | What outside tests of commit f3edb2fa covered |
-| [outside-test-of-envelopes.md](decisions/outside-test-of-envelopes.md) | Attempts to make a payment in an envelope run twice, vanish or leak |
-| [seeds-that-might-be-unsafe.md](decisions/seeds-that-might-be-unsafe.md) | Six seeds that might have been failures of safety |
-| [trial-of-upgrades-and-owners.md](decisions/trial-of-upgrades-and-owners.md) | A test of the trial and of the check on owners |
-| [trial-of-the-raise-and-reads.md](decisions/trial-of-the-raise-and-reads.md) | A trial of the raise, payments' identity and agreed reads |
-| [trial-of-clocks-and-forks.md](decisions/trial-of-clocks-and-forks.md) | A trial of clocks, words and followers |
-| [trial-of-archives-and-corrections.md](decisions/trial-of-archives-and-corrections.md) | A trial of the one archive, of corrections beside payments, and of foundings |
-| [trial-of-the-promises-under-protocol-6.md](decisions/trial-of-the-promises-under-protocol-6.md) | A trial of the promises under protocol 6 |
-| [trial-of-an-own-ledger.md](decisions/trial-of-an-own-ledger.md) | `upgrade run` survived a kill in every step, and its folder keeps too much after a stop |
-| [second-trial-of-an-own-ledger.md](decisions/second-trial-of-an-own-ledger.md) | On a founded network, an upgrade takes a third of the commands of 0.8.0, and the founding 70% |
-| [trial-of-the-promises-with-tiles.md](decisions/trial-of-the-promises-with-tiles.md) | Clients' records under faults, and in an update from 0.8.0, with tiles and reservations |
-| [trial-of-saved-staging-and-the-splice.md](decisions/trial-of-saved-staging-and-the-splice.md) | Clients' records while staged work is killed, damaged and put back |
+| [scripts-of-0.8.0.md](runs/scripts-of-0.8.0.md) | The scripts of earlier bugs before 0.8.0's release |
+| [verdicts-on-forks.md](runs/verdicts-on-forks.md) | Which suspected forks remain open |
+| [release-0.7.0.md](runs/release-0.7.0.md) | The checks before 0.7.0's release |
+| [newcomer-operator.md](runs/newcomer-operator.md) | An operator's trial of the ceremony and the dashboard |
+| [newcomer-developer.md](runs/newcomer-developer.md) | A newcomer's trial: a bank's developer |
+| [newcomer-author.md](runs/newcomer-author.md) | An author's trial of a way back and a pot |
+| [seeds-of-the-release.md](runs/seeds-of-the-release.md) | The simulator's seeds for 0.7.0 |
+| [bugs-found-by-simulation.md](runs/bugs-found-by-simulation.md) | Simulating whole clusters from a seed |
+| [changes-of-roster-by-seed.md](runs/changes-of-roster-by-seed.md) | Changing the roster from a seed, with crashes at an epoch's end |
+| [bugs-found-by-chaos.md](runs/bugs-found-by-chaos.md) | Injecting faults into real processes |
+| [wide-area-faults.md](runs/wide-area-faults.md) | Injecting faults on separate machines in four regions |
+| [fuzzing.md](runs/fuzzing.md) | Fuzzing the parsers and the rewriter, and testing the fuzzer with planted bugs |
+| [review-findings.md](runs/review-findings.md) | A model's reading of code that it had not written |
+| [review-of-0.5.md](runs/review-of-0.5.md) | A model's review of the change from 0.4.0: how time is counted, and which tests changed |
+| [contradictions.md](runs/contradictions.md) | A model's list of places where the manual contradicted itself |
+| [dependencies-runtime.md](runs/dependencies-runtime.md) | Reading the runtime, the signatures and the API beside their libraries' source |
+| [dependencies-consensus.md](runs/dependencies-consensus.md) | A model's reading of consensus and the node against commonware's source |
+| [newcomer-trials.md](runs/newcomer-trials.md) | A model's trials as an author and an operator, from the docs alone |
+| [trial-of-authoring.md](runs/trial-of-authoring.md) | A trial of the authoring guide |
+| [trial-of-clients-and-commands.md](runs/trial-of-clients-and-commands.md) | A trial of the clients and the operators' commands |
+| [trial-of-witnesses.md](runs/trial-of-witnesses.md) | A trial of witnesses and recovery by a careless operator |
+| [trial-of-the-promises.md](runs/trial-of-the-promises.md) | A trial of the promises under faults |
+| [trial-of-the-way-back.md](runs/trial-of-the-way-back.md) | A trial of the way back and of the validators' trial |
+| [trial-of-the-pace-and-the-pool.md](runs/trial-of-the-pace-and-the-pool.md) | A trial of the pace, the pool and the fold |
+| [second-trial-of-authoring.md](runs/second-trial-of-authoring.md) | Second trial of authoring |
+| [trial-of-syncs-and-archive.md](runs/trial-of-syncs-and-archive.md) | A trial of fewer syncs, sync in place, the archive and the block time |
+| [trial-of-a-banks-day.md](runs/trial-of-a-banks-day.md) | A trial of a bank's day |
+| [trial-of-work-across-accounts.md](runs/trial-of-work-across-accounts.md) | A new author's trial of work across accounts |
+| [trial-of-the-promises-on-60-machines.md](runs/trial-of-the-promises-on-60-machines.md) | The promises under faults on 60 machines, for 0.7.0 |
+| [trial-of-the-promises-on-60-machines-for-0.9.0.md](runs/trial-of-the-promises-on-60-machines-for-0.9.0.md) | The same for 0.9.0, with faults in the notice and at the splice |
+| [leads-of-the-fixes-testers.md](runs/leads-of-the-fixes-testers.md) | What the testers of the fixes suspected and did not try |
+| [leads-on-the-later-fixes.md](runs/leads-on-the-later-fixes.md) | What readers and testers of the later fixes suspected |
+| [contradictions-in-the-manual.md](runs/contradictions-in-the-manual.md) | The twelve contradictions in 0.7.0's manual |
+| [forced-triggers.md](runs/forced-triggers.md) | Tests for triggers that no test forced (K166) |
+| [what-is-still-untried.md](runs/what-is-still-untried.md) | What 0.7.0 had never tried, and what still is untried (K156, K167, K168) |
+| [traced-seeds.md](runs/traced-seeds.md) | The failing seeds of 0.7.0, traced (K148 to K154) |
+| [third-outside-tests.md](runs/third-outside-tests.md) | What outside tests of commit 1cd20c70 covered |
+| [verdicts.md](runs/verdicts.md) | A verdict on each suspected bug of 0.7.0 |
+| [seeds-of-0.8.0.md](runs/seeds-of-0.8.0.md) | The seeds of 0.8.0 |
+| [overruns-in-the-seeds-of-0.8.0.md](runs/overruns-in-the-seeds-of-0.8.0.md) | Overruns, short blocks and late returns in the seeds of 0.8.0 |
+| [seeds-with-saved-staging.md](runs/seeds-with-saved-staging.md) | New seeds with saved staging and the splice |
+| [seeds-of-0.9.0.md](runs/seeds-of-0.9.0.md) | The seeds of 0.9.0, and what a seed costs |
+| [release-0.8.0.md](runs/release-0.8.0.md) | The checks before 0.8.0's release |
+| [fourth-outside-tests.md](runs/fourth-outside-tests.md) | What outside tests of commit f3edb2fa covered |
+| [outside-test-of-envelopes.md](runs/outside-test-of-envelopes.md) | Attempts to make a payment in an envelope run twice, vanish or leak |
+| [seeds-that-might-be-unsafe.md](runs/seeds-that-might-be-unsafe.md) | Six seeds that might have been failures of safety |
+| [trial-of-upgrades-and-owners.md](runs/trial-of-upgrades-and-owners.md) | A test of the trial and of the check on owners |
+| [trial-of-the-raise-and-reads.md](runs/trial-of-the-raise-and-reads.md) | A trial of the raise, payments' identity and agreed reads |
+| [trial-of-clocks-and-forks.md](runs/trial-of-clocks-and-forks.md) | A trial of clocks, words and followers |
+| [trial-of-archives-and-corrections.md](runs/trial-of-archives-and-corrections.md) | A trial of the one archive, of corrections beside payments, and of foundings |
+| [trial-of-the-promises-under-protocol-6.md](runs/trial-of-the-promises-under-protocol-6.md) | A trial of the promises under protocol 6 |
+| [trial-of-an-own-ledger.md](runs/trial-of-an-own-ledger.md) | `upgrade run` survived a kill in every step, and its folder keeps too much after a stop |
+| [second-trial-of-an-own-ledger.md](runs/second-trial-of-an-own-ledger.md) | On a founded network, an upgrade takes a third of the commands of 0.8.0, and the founding 70% |
+| [trial-of-the-promises-with-tiles.md](runs/trial-of-the-promises-with-tiles.md) | Clients' records under faults, and in an update from 0.8.0, with tiles and reservations |
+| [trial-of-saved-staging-and-the-splice.md](runs/trial-of-saved-staging-and-the-splice.md) | Clients' records while staged work is killed, damaged and put back |
 
 ## Changed tests
 
 | File | Subject |
 |---|---|
-| [changed-tests-history.md](decisions/changed-tests-history.md) | The tests that the fixes to backups and archives changed |
-| [changed-tests-clocks.md](decisions/changed-tests-clocks.md) | Changed tests: clocks and proofs |
-| [changed-tests-upgrades.md](decisions/changed-tests-upgrades.md) | Tests that changed with the fixes to upgrades |
-| [check-of-the-pace-tests.md](decisions/check-of-the-pace-tests.md) | A check of the tests that the new pace replaced |
-| [review-of-changed-tests.md](decisions/review-of-changed-tests.md) | A model's reading of the tests that fixes changed |
-| [changed-tests-forks.md](decisions/changed-tests-forks.md) | Tests that changed with the rules for words and marks |
-| [replaced-tests-node.md](decisions/replaced-tests-node.md) | Tests that changed when the node's state got owners |
-| [replaced-tests-clients.md](decisions/replaced-tests-clients.md) | Tests that were replaced or deleted with the clients' and the dashboard's fixes |
-| [replaced-tests-marks.md](decisions/replaced-tests-marks.md) | Tests that were replaced when marks took the place of birthmarks |
-| [replaced-tests-recovery.md](decisions/replaced-tests-recovery.md) | Tests that changed with the rules of recovery |
-| [replaced-tests-authoring.md](decisions/replaced-tests-authoring.md) | Authoring tests that changed with schemas |
-| [replaced-tests-offline.md](decisions/replaced-tests-offline.md) | Tests of the offline tools that changed with schemas |
-| [replaced-tests-simulation.md](decisions/replaced-tests-simulation.md) | Tests that were replaced when the simulators became one |
-| [replaced-tests-witness.md](decisions/replaced-tests-witness.md) | Tests that were replaced when witnesses took the place of birthmarks |
-| [review-of-replaced-tests.md](decisions/review-of-replaced-tests.md) | Review of the replaced tests and the safety argument |
-| [replaced-tests-disasters.md](decisions/replaced-tests-disasters.md) | Checks that changed with the fixes to the seeded disasters |
-| [replaced-tests-pace.md](decisions/replaced-tests-pace.md) | Tests that were replaced with the pace |
-| [replaced-tests-trial.md](decisions/replaced-tests-trial.md) | Tests that the full trial changed |
-| [replaced-tests-pool.md](decisions/replaced-tests-pool.md) | Tests that changed with the pool's rules |
-| [replaced-tests-fold.md](decisions/replaced-tests-fold.md) | Tests that changed when giants got their jobs at H |
-| [replaced-tests-checkers.md](decisions/replaced-tests-checkers.md) | Two checkers that were wrong |
-| [replaced-tests-sync.md](decisions/replaced-tests-sync.md) | Tests that changed when state sync stopped starting over |
-| [replaced-tests-postings.md](decisions/replaced-tests-postings.md) | Tests that postings changed |
-| [replaced-tests-tools.md](decisions/replaced-tests-tools.md) | Tests that were replaced when the tools began to stream |
-| [replaced-tests-dashboard.md](decisions/replaced-tests-dashboard.md) | Tests that the new dashboard changed |
-| [replaced-tests-seeds.md](decisions/replaced-tests-seeds.md) | Seeded tests and checkers that changed for the release |
-| [review-of-late-test-edits.md](decisions/review-of-late-test-edits.md) | A second reading of late edits to tests |
-| [changed-tests-access.md](decisions/changed-tests-access.md) | Tests that changed with the closed default, and the second reading of all changes |
-| [changed-tests-server.md](decisions/changed-tests-server.md) | Tests that changed with the fixes of the API |
-| [changed-tests-books.md](decisions/changed-tests-books.md) | Tests that changed with the fixes to a bank's books |
-| [changed-tests-archive.md](decisions/changed-tests-archive.md) | Tests that changed with the fixes to the history archive and to halts |
-| [changed-tests-budget.md](decisions/changed-tests-budget.md) | Tests that changed with the fixes of the budget and the pool |
-| [changed-tests-node.md](decisions/changed-tests-node.md) | Tests that changed with protocol 5 and the end of 0.6.0, and weakened ones that were restored |
-| [second-reading-of-later-tests.md](decisions/second-reading-of-later-tests.md) | Second reading of the tests that changed with protocol 5's later fixes |
-| [restored-tests.md](decisions/restored-tests.md) | The 26 tests that 0.7.0 weakened |
-| [third-reading-of-changed-tests.md](decisions/third-reading-of-changed-tests.md) | A second reading of the changed tests, from 7d249d29 to ec56d9c3 |
-| [changed-tests-clocks-and-history.md](decisions/changed-tests-clocks-and-history.md) | Changes to existing tests of clocks and history |
-| [changed-tests-tests.md](decisions/changed-tests-tests.md) | Changes to the simulator's tests and checkers |
-| [changed-tests-judges.md](decisions/changed-tests-judges.md) | Changes to `load`'s judge, and to the tests around it |
-| [weakened-ci.md](decisions/weakened-ci.md) | What 0.7.0 weakened in CI, and the bugs that this hid |
-| [fourth-reading-of-changed-tests.md](decisions/fourth-reading-of-changed-tests.md) | The fourth reading of changed tests |
-| [fifth-reading-of-changed-tests.md](decisions/fifth-reading-of-changed-tests.md) | The fifth reading of changed tests |
-| [changed-tests-for-0.8.0-release.md](decisions/changed-tests-for-0.8.0-release.md) | Tests that changed with 0.8.0's pins and archive |
-| [changed-tests-for-0.8.0-books.md](decisions/changed-tests-for-0.8.0-books.md) | Tests of feeds and statements that changed for 0.8.0 |
-| [changed-tests-for-0.8.0-core.md](decisions/changed-tests-for-0.8.0-core.md) | Tests of consensus, clocks and the engine that changed for 0.8.0 |
-| [changed-tests-for-0.8.0-judges.md](decisions/changed-tests-for-0.8.0-judges.md) | Tests and judges that changed for 0.8.0: the simulator and restored checks |
-| [changed-tests-for-0.8.0-store.md](decisions/changed-tests-for-0.8.0-store.md) | Tests of storage and offline tools that changed for 0.8.0 |
-| [changed-tests-for-wrong-answers.md](decisions/changed-tests-for-wrong-answers.md) | A second reading of the tests that changed with the fixes to wrong answers |
-| [changed-tests-for-cheap-calls-and-budget.md](decisions/changed-tests-for-cheap-calls-and-budget.md) | A second reading of the tests that changed with cheap calls, the budget and reservations |
-| [changed-tests-for-convert-once-and-peak.md](decisions/changed-tests-for-convert-once-and-peak.md) | A second reading of the tests that changed with converting once, honest weights and envelopes |
+| [changed-tests-history.md](changed-tests/changed-tests-history.md) | The tests that the fixes to backups and archives changed |
+| [changed-tests-clocks.md](changed-tests/changed-tests-clocks.md) | Changed tests: clocks and proofs |
+| [changed-tests-upgrades.md](changed-tests/changed-tests-upgrades.md) | Tests that changed with the fixes to upgrades |
+| [check-of-the-pace-tests.md](changed-tests/check-of-the-pace-tests.md) | A check of the tests that the new pace replaced |
+| [review-of-changed-tests.md](changed-tests/review-of-changed-tests.md) | A model's reading of the tests that fixes changed |
+| [changed-tests-forks.md](changed-tests/changed-tests-forks.md) | Tests that changed with the rules for words and marks |
+| [replaced-tests-node.md](changed-tests/replaced-tests-node.md) | Tests that changed when the node's state got owners |
+| [replaced-tests-clients.md](changed-tests/replaced-tests-clients.md) | Tests that were replaced or deleted with the clients' and the dashboard's fixes |
+| [replaced-tests-marks.md](changed-tests/replaced-tests-marks.md) | Tests that were replaced when marks took the place of birthmarks |
+| [replaced-tests-recovery.md](changed-tests/replaced-tests-recovery.md) | Tests that changed with the rules of recovery |
+| [replaced-tests-authoring.md](changed-tests/replaced-tests-authoring.md) | Authoring tests that changed with schemas |
+| [replaced-tests-offline.md](changed-tests/replaced-tests-offline.md) | Tests of the offline tools that changed with schemas |
+| [replaced-tests-simulation.md](changed-tests/replaced-tests-simulation.md) | Tests that were replaced when the simulators became one |
+| [replaced-tests-witness.md](changed-tests/replaced-tests-witness.md) | Tests that were replaced when witnesses took the place of birthmarks |
+| [review-of-replaced-tests.md](changed-tests/review-of-replaced-tests.md) | Review of the replaced tests and the safety argument |
+| [replaced-tests-disasters.md](changed-tests/replaced-tests-disasters.md) | Checks that changed with the fixes to the seeded disasters |
+| [replaced-tests-pace.md](changed-tests/replaced-tests-pace.md) | Tests that were replaced with the pace |
+| [replaced-tests-trial.md](changed-tests/replaced-tests-trial.md) | Tests that the full trial changed |
+| [replaced-tests-pool.md](changed-tests/replaced-tests-pool.md) | Tests that changed with the pool's rules |
+| [replaced-tests-fold.md](changed-tests/replaced-tests-fold.md) | Tests that changed when giants got their jobs at H |
+| [replaced-tests-checkers.md](changed-tests/replaced-tests-checkers.md) | Two checkers that were wrong |
+| [replaced-tests-sync.md](changed-tests/replaced-tests-sync.md) | Tests that changed when state sync stopped starting over |
+| [replaced-tests-postings.md](changed-tests/replaced-tests-postings.md) | Tests that postings changed |
+| [replaced-tests-tools.md](changed-tests/replaced-tests-tools.md) | Tests that were replaced when the tools began to stream |
+| [replaced-tests-dashboard.md](changed-tests/replaced-tests-dashboard.md) | Tests that the new dashboard changed |
+| [replaced-tests-seeds.md](changed-tests/replaced-tests-seeds.md) | Seeded tests and checkers that changed for the release |
+| [review-of-late-test-edits.md](changed-tests/review-of-late-test-edits.md) | A second reading of late edits to tests |
+| [changed-tests-access.md](changed-tests/changed-tests-access.md) | Tests that changed with the closed default, and the second reading of all changes |
+| [changed-tests-server.md](changed-tests/changed-tests-server.md) | Tests that changed with the fixes of the API |
+| [changed-tests-books.md](changed-tests/changed-tests-books.md) | Tests that changed with the fixes to a bank's books |
+| [changed-tests-archive.md](changed-tests/changed-tests-archive.md) | Tests that changed with the fixes to the history archive and to halts |
+| [changed-tests-budget.md](changed-tests/changed-tests-budget.md) | Tests that changed with the fixes of the budget and the pool |
+| [changed-tests-node.md](changed-tests/changed-tests-node.md) | Tests that changed with protocol 5 and the end of 0.6.0, and weakened ones that were restored |
+| [second-reading-of-later-tests.md](changed-tests/second-reading-of-later-tests.md) | Second reading of the tests that changed with protocol 5's later fixes |
+| [restored-tests.md](changed-tests/restored-tests.md) | The 26 tests that 0.7.0 weakened |
+| [third-reading-of-changed-tests.md](changed-tests/third-reading-of-changed-tests.md) | A second reading of the changed tests, from 7d249d29 to ec56d9c3 |
+| [changed-tests-clocks-and-history.md](changed-tests/changed-tests-clocks-and-history.md) | Changes to existing tests of clocks and history |
+| [changed-tests-tests.md](changed-tests/changed-tests-tests.md) | Changes to the simulator's tests and checkers |
+| [changed-tests-judges.md](changed-tests/changed-tests-judges.md) | Changes to `load`'s judge, and to the tests around it |
+| [weakened-ci.md](changed-tests/weakened-ci.md) | What 0.7.0 weakened in CI, and the bugs that this hid |
+| [fourth-reading-of-changed-tests.md](changed-tests/fourth-reading-of-changed-tests.md) | The fourth reading of changed tests |
+| [fifth-reading-of-changed-tests.md](changed-tests/fifth-reading-of-changed-tests.md) | The fifth reading of changed tests |
+| [changed-tests-for-0.8.0-release.md](changed-tests/changed-tests-for-0.8.0-release.md) | Tests that changed with 0.8.0's pins and archive |
+| [changed-tests-for-0.8.0-books.md](changed-tests/changed-tests-for-0.8.0-books.md) | Tests of feeds and statements that changed for 0.8.0 |
+| [changed-tests-for-0.8.0-core.md](changed-tests/changed-tests-for-0.8.0-core.md) | Tests of consensus, clocks and the engine that changed for 0.8.0 |
+| [changed-tests-for-0.8.0-judges.md](changed-tests/changed-tests-for-0.8.0-judges.md) | Tests and judges that changed for 0.8.0: the simulator and restored checks |
+| [changed-tests-for-0.8.0-store.md](changed-tests/changed-tests-for-0.8.0-store.md) | Tests of storage and offline tools that changed for 0.8.0 |
+| [changed-tests-for-wrong-answers.md](changed-tests/changed-tests-for-wrong-answers.md) | A second reading of the tests that changed with the fixes to wrong answers |
+| [changed-tests-for-cheap-calls-and-budget.md](changed-tests/changed-tests-for-cheap-calls-and-budget.md) | A second reading of the tests that changed with cheap calls, the budget and reservations |
+| [changed-tests-for-convert-once-and-peak.md](changed-tests/changed-tests-for-convert-once-and-peak.md) | A second reading of the tests that changed with converting once, honest weights and envelopes |
 
 ## Bugs
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-On 60 two-core validators, [single nodes passed the budget](wide-area-faults.md#the-fourth-run) under a backlog, while serving a state, and while
+On 60 two-core validators, [single nodes passed the budget](../runs/wide-area-faults.md#the-fourth-run) under a backlog, while serving a state, and while
 catching up. The pace predicts a block from earlier ones, so it cannot allow for work that comes and goes. Only the API's own threads had a lower priority.
 Three kinds of work left those threads, or never were on them, and ran as a block's equals:
 

@@ -6,7 +6,7 @@
 
 ## Two cores: there was no idle core
 
-[The bad day](where-the-time-goes.md) showed 33 µs a call, with the block's threads on one core of two. I expected serial stretches. Samples of both cores of an ordinary node, by time, showed none of weight.
+[The bad day](../runs/where-the-time-goes.md) showed 33 µs a call, with the block's threads on one core of two. I expected serial stretches. Samples of both cores of an ordinary node, by time, showed none of weight.
 
 | Who has the cores in a block | How much |
 |---|---|

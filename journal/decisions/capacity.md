@@ -78,7 +78,7 @@ A leader now starts earlier by what its last offers took, and the pool looks up 
 
 ## On two cores, against 0.6.0
 
-[One run each](runs-from-0.5-to-0.7.md#payments) with 20,000 transfers a second offered carried 9,800 at `d6cb4ba` and 11,900 with 0.6.0. So the aim of 20,000 was missed, and this run shows no gain. The runs had different cores and neighbours, and the cause of the difference was not found.
+[One run each](../runs/runs-from-0.5-to-0.7.md#payments) with 20,000 transfers a second offered carried 9,800 at `d6cb4ba` and 11,900 with 0.6.0. So the aim of 20,000 was missed, and this run shows no gain. The runs had different cores and neighbours, and the cause of the difference was not found.
 
 Headers took 56 to 69 ms, against 67 to 72 with 0.6.0 and 38 to 44 for the peer. That is 1.5 to 1.7 times the peer's time. But 0.6.0 takes only 1.6 to 1.8 times in this benchmark, so most of the fall from the earlier 6.6 is the method of measuring.
 On the busy machine, one pair gave 155 ms against the peer's 63, which is 2.5 times.

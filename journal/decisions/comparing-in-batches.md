@@ -1,6 +1,6 @@
 # Records are compared in batches, on a swift module
 
-**The problem.** A full comparison makes ten calls for a `standin` account, and [an earlier attempt](comparing-records-costs-the-modules-time.md) concluded that the host could not make them cheaper. The aim was 2.5 times the speed of 0.8.0, with every check still made.
+**The problem.** A full comparison makes ten calls for a `standin` account, and [an earlier attempt](../runs/comparing-records-costs-the-modules-time.md) concluded that the host could not make them cheaper. The aim was 2.5 times the speed of 0.8.0, with every check still made.
 
 ## Options
 

@@ -116,4 +116,4 @@ crash only as a whole, and cannot partition or reuse a port, so ours replace the
 
 One byte flipped in a random file of the consensus folder made the library panic in 44 of 200 runs, always in its
 stores of blocks and certificates, and never in the vote record. So the first cure keeps the record.
-[It waits for the chain to move](dependencies-consensus.md#the-cure-could-stop-the-chain-for-good), or one bug that hits every validator would leave no blocks.
+[It waits for the chain to move](../runs/dependencies-consensus.md#the-cure-could-stop-the-chain-for-good), or one bug that hits every validator would leave no blocks.

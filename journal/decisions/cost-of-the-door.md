@@ -29,7 +29,7 @@ None of these was built. Their gains are estimates from the profile, for four va
 
 | Option | Gain in µs, of about 70 | Why not |
 |---|---|---|
-| The wide library at the door | 6 | [It must not be the only check between a stranger and the money](dependencies-runtime.md#should-a-ledger-trust-the-alpha-signature-library) |
+| The wide library at the door | 6 | [It must not be the only check between a stranger and the money](../runs/dependencies-runtime.md#should-a-ledger-trust-the-alpha-signature-library) |
 | Answer after the wide check, and repeat it in large batches before forwarding | 2 | Calls would reach leaders later, and a 202 could be withdrawn |
 | Wait 250 ms to fill batches | 2 | A client that sends one call after another on each connection would slow down fifty times |
 | `curve25519-dalek`'s own AVX-512 code, by `--cfg curve25519_dalek_backend="avx512"` | 2 | It is chosen at run time, and worth measuring. It changes the build of consensus too |

@@ -6,7 +6,7 @@ on the other cores meanwhile. Wake fewer threads for each request. Leave the vir
 ## The problem
 
 On 2 cloud cores, 3,000 transfers a second took most of the 2 s budget, and the sweep stayed at its floor
-([first-version.md](first-version.md)). An engine benchmark had hidden that, so this time we profiled a whole live validator of
+([first-version.md](../runs/first-version.md)). An engine benchmark had hidden that, so this time we profiled a whole live validator of
 0.1.0. It was one of four, held to 2 cores, with 6 million accounts, for 48 s before a migration.
 
 | Share of its processor time | On |
@@ -42,7 +42,7 @@ It has three costs.
 - **Its makers call it alpha,** as they do the erasure coding that consensus already uses. A wrong "yes" would let a forged transfer
   through. It follows ZIP-215, as the single check does. Our tests compare the two on 1,200 combinations of small-order points,
   unreduced coordinates and unreduced scalars, and change each field of a transaction in batches of seven sizes.
-  We later [kept clients' signatures from it](dependencies-runtime.md).
+  We later [kept clients' signatures from it](../runs/dependencies-runtime.md).
 - **It verifies only framed messages:** a length, a namespace and the rest. Our signed bytes are fixed, and start with `s`, which
   read as a length is 115. So we hand it the next 115 bytes as the namespace. A call under 14 bytes is too short for that, and
   goes to the old library.

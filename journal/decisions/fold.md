@@ -88,7 +88,7 @@ The second run sent 499,824 transactions, all final, and `verify` passed. Its sw
 
 ## Why a call cost 95 µs on 60 validators
 
-In [the fourth wide-area run](wide-area-faults.md#the-fourth-run) a call took four times as long after H as before. We guessed that
+In [the fourth wide-area run](../runs/wide-area-faults.md#the-fourth-run) a call took four times as long after H as before. We guessed that
 each first touch rewrote a page of 16 KB. **That was wrong.** Such changes are patches, and a fold block writes 44 to 70 MB, as one of v2 does.
 
 `crates/tools/offline/examples/upgrade_blocks.rs` runs fixed blocks of 19,800 standard calls on 20 million accounts. With the state in the page
@@ -167,7 +167,7 @@ A repair still does not reach a large parked account during a pause. Either cure
 
 ## Why 60 validators still fell short
 
-In [the fifth wide-area run](wide-area-faults.md#the-fifth-run), 0.3.0's fold carried 15,200 of 20,000 calls a block. We suspected the fold again, and
+In [the fifth wide-area run](../runs/wide-area-faults.md#the-fifth-run), 0.3.0's fold carried 15,200 of 20,000 calls a block. We suspected the fold again, and
 profiled 0.3.0 live on four quiet two-core machines, with 20 million accounts and 3,000 transfers a second. **They carried all of it.**
 
 | A block of 20,000 calls | |

@@ -18,7 +18,7 @@ all accounts another owner, passed it, since the sample compared only money. [Th
 - One hold that `marrow-v2-trap-one` cannot convert was planted among 20,020,999 items. The sample passed it. The full trial named it, no validator was ready, and the upgrade lapsed.
   That took 52 to 54 s of processor time on each of four validators, or 2.6 µs an item. The design had guessed 0.9 µs. A profile shows mostly allocation and the comparison of fields, which the guess left out.
 - In seeds 0 to 59 of the family `migration` with the workload `BrokenUpgrade`, code that traps in every transfer lapsed each time. Every seeded run also fails if a validator objects to sound code.
-- The trial stops upgrades that [several tests](replaced-tests-trial.md) enact on purpose.
+- The trial stops upgrades that [several tests](../changed-tests/replaced-tests-trial.md) enact on purpose.
 - Its effect on block times, on finality and on the time from H to F has not been measured on an idle machine. `scripts/benchmarks/trial.py` does that.
 
 ## Corner cases of the trial

@@ -72,7 +72,7 @@ A read on the connection's thread stalls that thread's other clients. So after a
 Batching queries was not built: at 250 a second for each node there is rarely a second one to batch. Of what is left, over a third is the kernel, which on loopback also delivers to the client.
 
 Signatures at the door take 24 µs each, in batches of about 33. That is 6 µs for each call in the chain with four validators, and would be 0.4 with 60. The wide library would
-save most of it, and stays away from strangers' input for [the reasons given before](dependencies-runtime.md#should-a-ledger-trust-the-alpha-signature-library).
+save most of it, and stays away from strangers' input for [the reasons given before](../runs/dependencies-runtime.md#should-a-ledger-trust-the-alpha-signature-library).
 curve25519-dalek's AVX-512 backend was not tried: it needs a compiler flag that fails the build on other processors.
 
 ## Separate operators, one motion

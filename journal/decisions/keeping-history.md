@@ -40,4 +40,4 @@ Without keys, `object_store` asks the cloud's metadata address. So missing keys 
 Tests found three faults. The genesis document reads to the end of its input, so it must come last in a file. A state sync's window hid the seals of blocks that had been set aside, which were then pruned unarchived.
 And SeaweedFS lists nothing after an empty name under a prefix, so a full archive looked empty. No mock would have shown that.
 
-[A later run](runs-from-0.5-to-0.7.md#other-times) of `history_bytes`, on 2 million accounts, gave the same 133 and 74 bytes. Packing lengthened an append from 7 to 12 ms on a fast disk, and shortened it from 53 to 43 ms at 125 MiB/s.
+[A later run](../runs/runs-from-0.5-to-0.7.md#other-times) of `history_bytes`, on 2 million accounts, gave the same 133 and 74 bytes. Packing lengthened an append from 7 to 12 ms on a fast disk, and shortened it from 53 to 43 ms at 125 MiB/s.

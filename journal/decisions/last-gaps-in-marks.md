@@ -1,6 +1,6 @@
 # Three gaps that marks left open
 
-[A trial](trial-of-witnesses.md) and [a review](review-of-replaced-tests.md) left two forks and one stale read, each with a test that was expected to fail.
+[A trial](../runs/trial-of-witnesses.md) and [a review](../changed-tests/review-of-replaced-tests.md) left two forks and one stale read, each with a test that was expected to fail.
 
 ## Serving below an absent validator's seal
 

@@ -19,7 +19,7 @@
 
 **What nearly went wrong.** Postings name accounts by their place in the call's text, and a mark moves those places. So the feed shows a correction's call as it ran, and the audit keeps both texts.
 The first version left the list out of the offline reference, so `verify` failed on a correction in mid-migration. An existing test caught that.
-It also let a listed write change the mark of a record that had been written before the list, so [two snapshots gave two roots](trial-of-archives-and-corrections.md).
+It also let a listed write change the mark of a record that had been written before the list, so [two snapshots gave two roots](../runs/trial-of-archives-and-corrections.md).
 
 **What stays with the commands.** The terms of a correction do not name its snapshot, so `propose` and `send` check the rule, and the chain does not. Operators who sign a motion written by hand can still leave a gap before it, which `verify` reports.
 `--assume-untouched` is gone without a replacement: a follower's history archive has the blocks.

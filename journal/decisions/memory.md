@@ -4,7 +4,7 @@
 
 ## The problem
 
-On [60 machines of 8 GiB](bad-day.md#with-tiles-one-pass-and-a-fixed-limit) a node held over 5 GiB in a migration, and blocks read the disk.
+On [60 machines of 8 GiB](../runs/bad-day.md#with-tiles-one-pass-and-a-fixed-limit) a node held over 5 GiB in a migration, and blocks read the disk.
 `scripts/benchmarks/memory.py` gives one of four validators 7.5 GiB and a disk of 125 MiB/s and 3,000 operations a second. It has 20 million accounts and the standard traffic.
 
 An allocator that sampled its callers found these parts of 4,264 MiB, in the notice.

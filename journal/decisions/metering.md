@@ -55,7 +55,7 @@ the recursion test overflowed the native stack first. That is a fault, so one ca
 
 A frame now counts 8 bytes for each instruction that could make a value. This overstates large
 functions a great deal, but the limit is 512 KiB, which is thousands of small frames. wasmtime's own
-limit was twice that, which [proved too little](dependencies-runtime.md). A native overflow is still
+limit was twice that, which [proved too little](../runs/dependencies-runtime.md). A native overflow is still
 reported as a fault.
 
 ## Valid is not the same as compilable

@@ -1,6 +1,6 @@
 # A notice that the slowest validator can use
 
-**The problem.** The sweep waits for the slowest validator, so H to F is short only if that one has tried and staged everything in the notice. [On 60 machines](where-the-time-goes.md) the half-speed host had staged nothing by H in a fold, and with eight cores its trial took 100 s where the median took 10.
+**The problem.** The sweep waits for the slowest validator, so H to F is short only if that one has tried and staged everything in the notice. [On 60 machines](../runs/where-the-time-goes.md) the half-speed host had staged nothing by H in a fold, and with eight cores its trial took 100 s where the median took 10.
 
 ## What took its time
 

@@ -74,7 +74,7 @@ to 320 ms of a 333 ms budget before H, and nearly every block then ran one step.
 
 Three causes are not yet separated. The validators competed with each other and with unrelated jobs. A live node
 also admits transactions and answers reads, which the rehearsal does not. And a leader stays within its peers'
-reports, each built on that peer's recent worst case, while the rehearsal has only its own. [upgrade-day.md](upgrade-day.md)
+reports, each built on that peer's recent worst case, while the rehearsal has only its own. [upgrade-day.md](../runs/upgrade-day.md)
 repeats the comparison on idle machines, and has what we changed.
 
 Before those changes, `rehearse --threads 8` on 20 million `standin` accounts took 135 s, 794 s of processor time and 1,295 MiB,

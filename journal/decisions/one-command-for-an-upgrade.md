@@ -26,7 +26,7 @@ Every file is replaced whole, and a step is noted only after its files are. The 
 
 ## The folder is not the truth
 
-[A trial](trial-of-an-own-ledger.md#what-broke) found eight bugs, and seven had one cause: the command believed its folder over the command line or the chain. Three rules replace that.
+[A trial](../runs/trial-of-an-own-ledger.md#what-broke) found eight bugs, and seven had one cause: the command believed its folder over the command line or the chain. Three rules replace that.
 
 | Rule | Mends |
 |---|---|

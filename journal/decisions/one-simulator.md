@@ -26,7 +26,7 @@ None forked, and no honest validator voted twice. Eight failed:
 | 693 | [A stale read](../bugs/restarts/wait-ends-with-its-term.md) | Fixed |
 | 112, 948 | A recovery kept a Byzantine validator's block with a back-dated timestamp, which stopped the chain for good. Earlier seeds had shown the same for blocks that do not run | Fixed: validators refuse such a recovery |
 | 463 | [A follower keeps a lost term](../bugs/followers/follower-keeps-lost-term.md) | Fixed |
-| 1419 | Seven homes that had been left behind were started together, with their marks. One voted in the old epoch before it had that epoch's last block, which others had sealed. It served nothing old, and no vote conflicted | [No fault](replaced-tests-disasters.md) |
+| 1419 | Seven homes that had been left behind were started together, with their marks. One voted in the old epoch before it had that epoch's last block, which others had sealed. It served nothing old, and no vote conflicted | [No fault](../changed-tests/replaced-tests-disasters.md) |
 | 982, 1142, 1776 | The simulator sent its last payment to a validator that had been retired after a loss | Fixed in the simulator |
 
 The 2,000 ran again on fdedb4c1, with no fork, stale read or honest double vote. Six failed. One is 1419 again.

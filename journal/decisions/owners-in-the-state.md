@@ -79,4 +79,4 @@ That height is the one file that a node writes in `owners/`. If the write fails,
 ## Checks
 
 `engine/tests/engine/owners.rs`, `server/src/routes/feed/owner_tests.rs` and `tests/test_handovers.py`.
-[A later test](trial-of-upgrades-and-owners.md) says how the outside scripts fared. In the first runs all held, two of them adapted, and 133 of 212 MB stayed free in the script for full disks.
+[A later test](../runs/trial-of-upgrades-and-owners.md) says how the outside scripts fared. In the first runs all held, two of them adapted, and 133 of 212 MB stayed free in the script for full disks.

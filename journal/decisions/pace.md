@@ -135,7 +135,7 @@ leader had only part of the payments. Begun earlier by one conversion a call, H 
 
 ## When the cost of a call jumps
 
-On 60 validators, block H of a fold passed the budget on 21 ([wide-area-faults.md](wide-area-faults.md#the-fourth-run)). Two conversions at the
+On 60 validators, block H of a fold passed the budget on 21 ([wide-area-faults.md](../runs/wide-area-faults.md#the-fourth-run)). Two conversions at the
 sweep's speed say little about a call: the sweep reads in order, and a call at random. And the leader's deadline was 88% of its own budget,
 which protects nobody slower. In the model, a fast leader whose calls were four times as dear as usual gave its slowest peer 5.4 s.
 
@@ -307,7 +307,7 @@ with four validators, 6 s blocks and the load generator on one AMD EPYC virtual 
 
 ## What remains
 
-[upgrade-day.md](upgrade-day.md) has the later changes to the floor, the bound on slow reports and the margin, and runs on idle machines.
+[upgrade-day.md](../runs/upgrade-day.md) has the later changes to the floor, the bound on slow reports and the margin, and runs on idle machines.
 
 - When transactions alone take about 70% of the budget on any validator, the sweep stays near its floor, and blocks hold no more of them.
 - A fold on two cores still builds a backlog while its giant is converted, and drains it by only 2,000 to 5,000 calls a block. Payments then wait up to a minute.

@@ -69,7 +69,7 @@ migration. But the steps that a leader leaves out would lie dead among cold page
 
 ## Marrow's density, live
 
-750,000 accounts had taken 37 blocks. Now 700,000 took 22 and 26, and 1.4 million took 39 and 61. [earlier-runs.md](earlier-runs.md#marrows-size-on-separate-machines)
+750,000 accounts had taken 37 blocks. Now 700,000 took 22 and 26, and 1.4 million took 39 and 61. [earlier-runs.md](../runs/earlier-runs.md#marrows-size-on-separate-machines)
 has the runs. The gain is not the store's alone: execution and the pace changed too.
 
 The run of 61 blocks came half an hour after that of 39, on the same machines and a later commit. One validator then took 17 to 29 ms for a

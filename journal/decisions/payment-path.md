@@ -74,7 +74,7 @@ At 3,000 transfers a second on two cores without IFMA, in core µs a call:
 | Reads and submissions | 14.4 | Not found. It is 170 µs for each request, and no function has over a sixteenth of it: each meets cold caches |
 | The door's and the leader's signatures, consensus, the pool | 22.7 | An idle validator takes 3.7 of it, in timers |
 
-The goal of 45 is not met. The wide library at the door would save about 4 with IFMA, by projection, and [stays away from strangers' input](dependencies-runtime.md#should-a-ledger-trust-the-alpha-signature-library).
+The goal of 45 is not met. The wide library at the door would save about 4 with IFMA, by projection, and [stays away from strangers' input](../runs/dependencies-runtime.md#should-a-ledger-trust-the-alpha-signature-library).
 
 ## Accepted, and then expired
 

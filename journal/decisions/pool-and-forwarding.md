@@ -25,7 +25,7 @@ A count alone cannot work. One node must be able to take the whole load, so it n
 each hold 180, which is past any expiry.
 
 The first answer closed the door when blocks were half full and this node's oldest transaction had waited three. On 60 unequal
-machines [57,010 accepted transactions expired](wide-area-faults.md#the-fourth-run). "Half full" was judged by the node's own capacity, and
+machines [57,010 accepted transactions expired](../runs/wide-area-faults.md#the-fourth-run). "Half full" was judged by the node's own capacity, and
 the slowest machines size blocks. So a fast node never closed, took the retries of all the others, and held three blocks' worth while
 it got a twentieth of each. That is our reading of the code. `sim/tests/nodes/overload.rs` shows the same with 16 validators whose blocks
 hold under half of what they expect, offered three times that for 60 blocks, with retries down to 10 blocks left:
@@ -79,7 +79,7 @@ congestion, or one parked account would close the door to everyone.
 
 ## Who lost in the fifth run
 
-[That run](wide-area-faults.md#the-fifth-run) had 1,637 payments that never ran. Its client did not note a 202, so the causes below are our reading. Each is now
+[That run](../runs/wide-area-faults.md#the-fifth-run) had 1,637 payments that never ran. Its client did not note a 202, so the causes below are our reading. Each is now
 set up in a test that fails without its fix, in `pool/queue/tests/` or `sim/tests/nodes/overload.rs`.
 
 | Seen | Cause | Fix |

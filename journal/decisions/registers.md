@@ -50,4 +50,4 @@ Of the model's 37 mistakes, eight concern only the way back. [The patch](../../e
 
 ## On a live network
 
-[At 20 million accounts](runs-from-0.5-to-0.7.md#indexes-and-sums), the migration took 114 s with an index and a sum and 30 s without, in each of two runs. That is 3.8 times. In one run, two validators overran the budget of 2 s on block H + 5, with 2,165 and 2,568 ms.
+[At 20 million accounts](../runs/runs-from-0.5-to-0.7.md#indexes-and-sums), the migration took 114 s with an index and a sum and 30 s without, in each of two runs. That is 3.8 times. In one run, two validators overran the budget of 2 s on block H + 5, with 2,165 and 2,568 ms.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A default rehearsal said 180 s, and [60 unequal validators](sixty-validators.md) took 360 s. Its one figure assumed that no
+A default rehearsal said 180 s, and [60 unequal validators](../runs/sixty-validators.md) took 360 s. Its one figure assumed that no
 validator is slower than the rehearsing machine. The docs called it a lower bound, but the runbook had operators plan with it and
 a quarter more. It also used every core of that machine, however few the validators have.
 
@@ -35,7 +35,7 @@ For `marrow-v3` on two threads it warned that 3 of 24 blocks would be full at 3,
 
 ## Headroom, and a time that does not leap
 
-The fold that [overloaded 60 validators](wide-area-faults.md#the-fifth-run) had passed its rehearsal, and v2's time to plan with was 1,020 s in one
+The fold that [overloaded 60 validators](../runs/wide-area-faults.md#the-fifth-run) had passed its rehearsal, and v2's time to plan with was 1,020 s in one
 rehearsal and 3,618 s in the next. Both have one cause. The slow validator's sweep gets its block's room less its calls. As the calls come near
 the room, that is the small difference of two noisy times, and the report gave only the quotient.
 

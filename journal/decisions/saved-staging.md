@@ -1,6 +1,6 @@
 # Staging starts at the upload, and is saved
 
-**The problem.** On 60 machines two thirds of the time from the upload to F was the notice, and the machines [idled through it](where-the-time-goes.md). After H they converted everything while payments waited.
+**The problem.** On 60 machines two thirds of the time from the upload to F was the notice, and the machines [idled through it](../runs/where-the-time-goes.md). After H they converted everything while payments waited.
 A validator that returned had nothing staged, and single blocks waited for 11 s.
 
 ## What was built
@@ -38,7 +38,7 @@ A fold's turns have no base. They are taken up again only if the account has the
 - **Starting early costs 12% more work for v2 and 23% for the fold,** and twice the disk. With a notice of 18 blocks v2 took 1,020 core-ns. The columns from H - 1 save nothing, so saving was not timed by itself.
 - **The floor of levelling** is the block's own change of the same tiles, about 90 ms with tiles in memory and 200 without. Levelling also compares two trees, and converts each unit twice. Its profile is flat: hashing, and copies from the page cache.
 - After H - 1 the fold's stager took 2.8 s, of which about 1.8 are the giant.
-- [On 60 machines](where-the-time-goes.md) every validator had all of v2 staged at H.
+- [On 60 machines](../runs/where-the-time-goes.md) every validator had all of v2 staged at H.
 
 ## The trial
 

@@ -17,4 +17,4 @@ Not tried: counting a migration's 12 blocks at full speed in seconds. After them
 
 ## At the full load
 
-A run at 3,000 transfers a second and 10 million accounts came before the larger steps. With 500 ms blocks the p99 was 0.7 s, but the migration took 63 and 66 s against 18 s with 6 s blocks. That is 3.5 to 3.7 times, and the aim was 3. With 250 ms blocks the traffic did not fit, and 2,603 accepted calls never ran. [With the larger steps](runs-from-0.5-to-0.7.md#short-blocks-and-syncs) it took 24 and 20 s at 500 ms, and 250 ms still failed.
+A run at 3,000 transfers a second and 10 million accounts came before the larger steps. With 500 ms blocks the p99 was 0.7 s, but the migration took 63 and 66 s against 18 s with 6 s blocks. That is 3.5 to 3.7 times, and the aim was 3. With 250 ms blocks the traffic did not fit, and 2,603 accepted calls never ran. [With the larger steps](../runs/runs-from-0.5-to-0.7.md#short-blocks-and-syncs) it took 24 and 20 s at 500 ms, and 250 ms still failed.

@@ -28,7 +28,7 @@ Both were built ([experiments/pace-quorum](../../experiments/pace-quorum)). Four
 |---|---|---|
 | Four even validators, for comparison | 166, about a third | 42 s, 1,355 ms |
 | **The slowest, within a bound** | 71, 50% | 66 s, 1,843 ms |
-| A quorum | 166, 534% | Not run on four. [On 60](sixty-validators.md#with-staging): 54 s against 360, and 12,221 ms |
+| A quorum | 166, 534% | Not run on four. [On 60](../runs/sixty-validators.md#with-staging): 54 s against 360, and 12,221 ms |
 
 The machines had 10 million accounts and 3,000 transfers a second, one run each, and the slow one was stopped for 10 ms in every 20.
 Following a quorum is as fast as even machines, and the laggard never recovers: it sweeps in its blocks, and so has no time left to stage.

@@ -4,7 +4,7 @@
 
 ## The problem
 
-On [60 machines of 8 GiB](where-the-time-goes.md#the-fold) a fold had done 43% after 278 s, and in a second run 7% after 16 blocks. There a node had 2.9 GB of heap and 4.8 GB of cache, for two trees of 3.3 GB each.
+On [60 machines of 8 GiB](../runs/where-the-time-goes.md#the-fold) a fold had done 43% after 278 s, and in a second run 7% after 16 blocks. There a node had 2.9 GB of heap and 4.8 GB of cache, for two trees of 3.3 GB each.
 Nearly every file was partly cached, and the machines waited for the disk for a quarter of their time. Five things added up.
 
 - Levelling reads a staged header for each of a block's 20,000 changed accounts. The disk gives 18,000 reads in a slot.

@@ -34,7 +34,7 @@ The simulator checks postings, but does not run the index, whose store has threa
 
 ## Measured
 
-[The feed](runs-from-0.5-to-0.7.md#postings-and-statements) gave 224,000 to 312,000 calls a second after standard traffic, and 220,000 to 231,000 after larger blocks. The aim was 250,000, which two of those six reads reached. The index kept up with 10,000 transfers a second. The run for a page among 100 million postings gave no result in 11 minutes.
+[The feed](../runs/runs-from-0.5-to-0.7.md#postings-and-statements) gave 224,000 to 312,000 calls a second after standard traffic, and 220,000 to 231,000 after larger blocks. The aim was 250,000, which two of those six reads reached. The index kept up with 10,000 transfers a second. The run for a page among 100 million postings gave no result in 11 minutes.
 
 ## Corner cases of postings and statements
 

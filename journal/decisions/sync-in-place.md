@@ -40,7 +40,7 @@ Nine connections with Linux's window of 4 MiB carry 200 MiB/s over 180 ms, so no
 The side connections are split off inside the library's handshake trait, so its limits on callers apply to them too. TCP paces them, where the shared link silently dropped answers once two blocks' worth were waiting.
 On the receiving side, requests no longer wait for the importer's lock, and chunks are hashed outside the shared thread pool, whose threads a checkpoint blocks on the disk. These changes were not timed one by one.
 
-Together they [gave](runs-from-0.5-to-0.7.md#other-times) 287 to 378 MiB/s for 3.7 GiB over 180 ms, 77 on a link of 90 MiB/s, and 101 on a disk of 125. For 1.2 GiB they gave 206 MiB/s, where 0.6.0 gave 123.
+Together they [gave](../runs/runs-from-0.5-to-0.7.md#other-times) 287 to 378 MiB/s for 3.7 GiB over 180 ms, 77 on a link of 90 MiB/s, and 101 on a disk of 125. For 1.2 GiB they gave 206 MiB/s, where 0.6.0 gave 123.
 
 ## The bounds in 0.7.0
 

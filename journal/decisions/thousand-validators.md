@@ -4,7 +4,7 @@
 
 The product had run on 56 validators, and the consensus library alone on 1,000. A run that large is expensive, so we first read our
 own code and worked out each cost at n = 1,000, where f = 333 and a quorum is 667. Sizes below are arithmetic unless they say
-"measured". [A later entry](thousand-validators-again.md) has the run of 0.7.0.
+"measured". [A later entry](../runs/thousand-validators-again.md) has the run of 0.7.0.
 
 ## What would have broken
 

@@ -7,7 +7,7 @@ Found by the simulation, in about one seed in 400.
 **Cause.** The bound on liars raised its report to a quarter of what the others stage in a slot, in every block. That assumes that it has had a whole slot to stage those very steps.
 It has not while it works on large accounts or the census, when blocks follow each other closely, or while it replays. Unstaged, a quarter of a slot is 150% of its budget.
 In three of seven failing seeds no piece had ended since the block before, and in the others the stager had been busy. Their reports were not traced one by one.
-[Earlier cures](../../decisions/bugs-found-by-simulation.md#a-slow-validator-in-a-fold) changed what the stager does first, and each left other ways to be short.
+[Earlier cures](../../runs/bugs-found-by-simulation.md#a-slow-validator-in-a-fold) changed what the stager does first, and each left other ways to be short.
 
 **Fix.** A leader raises a report only as far as a machine at half speed can sweep with nothing staged. So no block counts on staging that a validator has not reported.
 

@@ -2,7 +2,7 @@
 
 **Fixed** by [fixed limits](../../decisions/no-forecasts.md): the minimum machine has a factor of two to spare, and the rise was 1.6.
 
-**How it showed.** In [the run of 1,000](../../decisions/thousand-validators-again.md), 13 of 107,999 block times exceeded 2,000 ms. Blocks were full throughout.
+**How it showed.** In [the run of 1,000](../../runs/thousand-validators-again.md), 13 of 107,999 block times exceeded 2,000 ms. Blocks were full throughout.
 
 | Block | What happened just before | Overruns | Slowest |
 |---|---|---|---|
@@ -19,4 +19,4 @@ We infer that the handshakes and requests of 1,250 returning connections took ea
 
 Machines that are fast enough now have [the margin for this](replay-overruns-after-absence.md). Those of these runs were not.
 
-**It does not need hundreds.** [When 15 of 60 returned](../../decisions/trial-of-the-promises-on-60-machines.md#the-overruns), a call cost the others 47 µs in place of 30, and six of them exceeded the budget.
+**It does not need hundreds.** [When 15 of 60 returned](../../runs/trial-of-the-promises-on-60-machines.md#the-overruns), a call cost the others 47 µs in place of 30, and six of them exceeded the budget.

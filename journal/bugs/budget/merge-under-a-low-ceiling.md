@@ -1,6 +1,6 @@
 # Under a low ceiling, the merge of a new index was not staged
 
-**Found by** [13 seeds](../../decisions/overruns-in-the-seeds-of-0.8.0.md) with expensive steps. A block of one step passed the budget, and no node had staged anything.
+**Found by** [13 seeds](../../runs/overruns-in-the-seeds-of-0.8.0.md) with expensive steps. A block of one step passed the budget, and no node had staged anything.
 
 **Cause.** Only whole steps of a merge can be staged, and every ceiling under 10,000 items was taken to cut them short. But a ceiling counts chunks, and a small step holds far fewer.
 

@@ -6,7 +6,7 @@
 Waits grew to 210 s, and 120,000 payments never ran. The median machine used under half of its budget. The slowest used 55 to 115%, and passed it twice.
 
 **Cause.** Blocks follow the lowest offer, and the usual traffic alone fills what the slowest machine offers. Larger blocks would pass its budget, so the cure is cheaper calls.
-[One attempt](../../decisions/capacity.md) left live blocks as large as they were. Among four quiet validators, one at half speed allowed 45,000 calls a block. On [60 machines again](../../decisions/bad-day.md#the-runs-for-070), blocks held 23,000 to 33,000, and no payment was lost. That run stopped the usual traffic with the surge, so it does not close this.
+[One attempt](../../decisions/capacity.md) left live blocks as large as they were. Among four quiet validators, one at half speed allowed 45,000 calls a block. On [60 machines again](../../runs/bad-day.md#the-runs-for-070), blocks held 23,000 to 33,000, and no payment was lost. That run stopped the usual traffic with the surge, so it does not close this.
 
 **No order or pace can fix it.** If the usual traffic fills a validator's budget, a block with one more call passes that budget. So the backlog never shrinks, and once it is longer than a call's life, calls expire or blocks overrun.
 The node chooses the first, and says so: the simulated test demands that every call which expired had been told `queued`.

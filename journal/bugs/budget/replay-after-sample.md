@@ -1,6 +1,6 @@
 # A returning validator passes its budget in a replayed block (open)
 
-**How it showed.** On [the bad day](../../decisions/bad-day.md), at `ce8c239`, validators of the returning region spent 2,831, 2,747 and 2,486 ms on a replayed block, and waited for no staging.
+**How it showed.** On [the bad day](../../runs/bad-day.md), at `ce8c239`, validators of the returning region spent 2,831, 2,747 and 2,486 ms on a replayed block, and waited for no staging.
 One more spent 2,273 ms on a block with no steps, for a reason that is not known. Nothing waited for these blocks, and all returned in time.
 
 **Cause.** A validator that is far behind downloads a sample of the state for 4 s, to choose between that and a replay. The three overruns were in the next block.

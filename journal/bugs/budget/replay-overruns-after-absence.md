@@ -14,7 +14,7 @@
 
 **Cost.** Capacity above 7,000 calls a second falls by up to 40%. In the script, full blocks went from about 69,000 calls to 42,000. Liars can still halve them.
 
-**Not built.** 45% for all. The slowest of [60 real machines](../../decisions/bad-day.md) offered 23,000 to 33,000 calls, and would no longer have carried the usual 20,000.
+**Not built.** 45% for all. The slowest of [60 real machines](../../runs/bad-day.md) offered 23,000 to 33,000 calls, and would no longer have carried the usual 20,000.
 
 **Test.** `full_blocks_of_fast_machines_have_a_factor_of_two_to_spare`.
 

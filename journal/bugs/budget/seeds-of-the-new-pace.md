@@ -15,7 +15,7 @@ Seeds from 3,000,000 on ran at `e46efdef`. The first two families were stopped e
 | `migration` 1183 | [A failing stager](failing-stager.md) too: its writes failed for two block times |
 | `migration` 1171 | A return took over 30.4 s, and had 24.3. The run had put three validators back to height 0, and this one replayed 63 blocks with two migrations. The simulator had not told the timekeeper that it lost its data, which it now does |
 | `everything` 2, 14, 47, 102, 128, 140, 199, 259, 260, 276, 290 | The checker gave a spare validator a deadline before it had a seat. The first four pass without that, and the rest fail with the same words |
-| `everything` 28 | The checker [miscounted decisions](../../decisions/replaced-tests-checkers.md) after a change of operators. The code was authorized |
+| `everything` 28 | The checker [miscounted decisions](../../changed-tests/replaced-tests-checkers.md) after a change of operators. The code was authorized |
 | `everything` 71 | [A false alarm of two histories](../recovery/unsealed-download.md), now fixed |
 | `everything` 100, 235, 286 | [A state that was put aside](../recovery/state-put-aside.md), now fixed |
 | `everything` 108 | [A repaired fold crawls](retry-behind-jobs.md) |

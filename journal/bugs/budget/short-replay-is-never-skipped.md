@@ -1,6 +1,6 @@
 # With short blocks, a restored validator could miss its deadline
 
-**Found by** [three seeds](../../decisions/overruns-in-the-seeds-of-0.8.0.md). A validator went back to an old image, was away for a moment, and replayed a migration. In one it took over 25 s, and had 20.
+**Found by** [three seeds](../../runs/overruns-in-the-seeds-of-0.8.0.md). A validator went back to an old image, was away for a moment, and replayed a migration. In one it took over 25 s, and had 20.
 
 **Cause.** A replay that would take under 30 s was never compared with a download. That is five blocks of 6 s, but more than the deadline's ten if blocks take under 3 s.
 

@@ -11,7 +11,7 @@ Nothing waits for a replayed block, and the validator neither votes nor answers 
 
 **Test.** `known_issue_full_blocks_fit_a_slow_validator_that_has_been_away_for_long`, and `known_issue_a_validator_at_half_speed_replays_full_blocks_within_its_budget` on whole nodes.
 
-**On 60 machines it also hit ordinary validators in ordinary blocks.** [A region that was cut off for 45 s](../../decisions/trial-of-the-promises-on-60-machines.md#the-overruns) ran its first missed calls 2.5 times slower than before, and exceeded the budget 38 times, with up to 7,470 ms.
+**On 60 machines it also hit ordinary validators in ordinary blocks.** [A region that was cut off for 45 s](../../runs/trial-of-the-promises-on-60-machines.md#the-overruns) ran its first missed calls 2.5 times slower than before, and exceeded the budget 38 times, with up to 7,470 ms.
 Nobody has found why they were slow. The test models a validator that is always slow, and would not notice a fix of that.
 
 ## Downloads in turn (fixed in part)

@@ -1,6 +1,6 @@
 # Planted mistakes passed every check (K105, K109)
 
-**Found** by a model, in [the second trial of authoring](../../decisions/second-trial-of-authoring.md). Two of six could be found without the author's intent.
+**Found** by a model, in [the second trial of authoring](../../runs/second-trial-of-authoring.md). Two of six could be found without the author's intent.
 
 | Mistake | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A call that takes from a pot could have no example (K113, K114)
 
-**Found** by models, in [two](../../decisions/newcomer-author.md) [trials](../../decisions/second-trial-of-authoring.md) of authoring.
+**Found** by models, in [two](../../runs/newcomer-author.md) [trials](../../runs/second-trial-of-authoring.md) of authoring.
 
 | Finding | Verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # Nothing proved that a module's calls fit the native stack
 
-**Found by** reading. It never showed. An overflow is a fault of the node, so one call would halt every validator. The limit of 6 MiB was [twice the worst module that had been written](../../decisions/dependencies-runtime.md#an-accepted-module-could-overflow-the-native-stack).
+**Found by** reading. It never showed. An overflow is a fault of the node, so one call would halt every validator. The limit of 6 MiB was [twice the worst module that had been written](../../runs/dependencies-runtime.md#an-accepted-module-could-overflow-the-native-stack).
 
 **Cause.** We count a frame from the module's text, and the compiler decides its real size.
 

@@ -1,6 +1,6 @@
 # A changed call passed if it failed only on a record with two features
 
-Found by [the trial of the authoring guide](../../decisions/trial-of-authoring.md).
+Found by [the trial of the authoring guide](../../runs/trial-of-authoring.md).
 
 - **How it showed.** An upgrade made the call that releases an expired hold fail on holds in another currency. Every check passed it.
 - **Cause.** The checks tried ledgers that differ from an example's in one stored value. Invariants tie values together, so no such ledger had a hold with both an expiry and another currency.

@@ -1,6 +1,6 @@
 # A wrong inverse changed an owner in a return
 
-[A trial](../../decisions/trial-of-the-way-back.md) paid 999 cents into an account under a provisional `marrow-v2-lossy`, and returned. The account came back with another owner.
+[A trial](../../runs/trial-of-the-way-back.md) paid 999 cents into an account under a provisional `marrow-v2-lossy`, and returned. The account came back with another owner.
 
 Of a record that a call wrote, the host checked only that the inverse kept the money. That was on purpose, so that an author could let a return drop a field such as a count.
 But the host cannot tell a field that is dropped on purpose from one that is garbled.

@@ -12,4 +12,4 @@ So it takes a fault in the library's arithmetic. No test can rule that out, for 
 
 **Test.** `no_encoding_of_a_point_hides_a_forgery_beside_it` in `crates/ledger/engine/src/signatures.rs` puts 533 odd encodings beside a forgery, as a key, as `R` and as both. It passed from the start, and guards an update of the library.
 
-**Not chosen.** Removing the library [costs 125 ms of each block](../../decisions/dependencies-runtime.md#should-a-ledger-trust-the-alpha-signature-library).
+**Not chosen.** Removing the library [costs 125 ms of each block](../../runs/dependencies-runtime.md#should-a-ledger-trust-the-alpha-signature-library).

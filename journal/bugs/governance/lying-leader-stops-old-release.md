@@ -9,4 +9,4 @@ A verdict must be the same on every node, since split ones stop the chain for go
 
 **What avoids it.** Operators sign no change of protocol while a validator runs 0.4.0.
 
-**Test.** `known_issue_a_leader_cannot_put_in_an_approval_that_a_validator_could_not_read` showed it, and [went with the code for 0.4.0](../../decisions/replaced-tests-node.md).
+**Test.** `known_issue_a_leader_cannot_put_in_an_approval_that_a_validator_could_not_read` showed it, and [went with the code for 0.4.0](../../changed-tests/replaced-tests-node.md).

@@ -1,6 +1,6 @@
 # Three wrong answers around the way back
 
-[An independent trial](../../decisions/trial-of-the-way-back.md) found them.
+[An independent trial](../../runs/trial-of-the-way-back.md) found them.
 
 1. `verify` and `rehearse` swapped "was" and "is" for a return. They compare a return as if it were the upgrade, because only the old code's queries and fields must survive it.
    That stays. The comparison now has a direction, which orders the values in every finding and turns kinds such as `-gone` and `-added` round.

@@ -5,7 +5,7 @@ Models that wrote none of the code suspected these from reading. None has been s
 | Lead | What was found |
 |---|---|
 | A flipped bit in the stored `peers` | The state replaces that list at each start, and the handovers do if the state is damaged. `a_flipped_bit_in_the_stored_peers_keeps_no_validator_from_the_newcomer` passes. If both are lost too, the validator has only its `[peers]`, and says whom it waits for |
-| The alpha signature library takes (0, 0, 0) for the identity | Both of its decompressions check the curve's equation, and Edwards addition is complete on the curve, so it takes [a second bug](../governance/known34-identity-of-zeros.md) in its arithmetic. Removing it [costs 125 ms of each block](../../decisions/dependencies-runtime.md#should-a-ledger-trust-the-alpha-signature-library), and was not done |
+| The alpha signature library takes (0, 0, 0) for the identity | Both of its decompressions check the curve's equation, and Edwards addition is complete on the curve, so it takes [a second bug](../governance/known34-identity-of-zeros.md) in its arithmetic. Removing it [costs 125 ms of each block](../../runs/dependencies-runtime.md#should-a-ledger-trust-the-alpha-signature-library), and was not done |
 | A module might overflow the native stack | No module is known that takes over half of the limit. A proof needs the sizes of compiled frames, which [were read later](../checks/known35-native-stack.md) |
 | Compiled modules and their idle instances are never freed | That is so, until a restart. It is one module for each upgrade, with as many instances as have run at once, and 128 at most |
 | A node with an archive never prunes headers | That is intended: they link the archive to the tip. Its other blocks give way to them |

@@ -1,6 +1,6 @@
 # The first leader under new traffic queued payments
 
-**Found by** [a benchmark](../../decisions/cost-of-the-later-fixes.md), in which up to 2% of payments were refused at first with no fault.
+**Found by** [a benchmark](../../runs/cost-of-the-later-fixes.md), in which up to 2% of payments were refused at first with no fault.
 
 **Cause.** A run that kept its record showed answers of `queued`, at one node, in the first blocks of the load. Until a node has timed a block's calls, its pool counts on no more than the chain carried before, which is meant for a restart.
 But the leader of the first block under traffic counted that very block, which holds only the traffic's last moments. It then took the next block for an overload, and held members to shares that it had not learned yet.

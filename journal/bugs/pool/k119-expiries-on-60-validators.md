@@ -1,6 +1,6 @@
 # 340 accepted payments expired on 60 validators
 
-**Seen** once, [on 60 machines](../../decisions/bad-day.md) with 1 s blocks, in an overload with no fault.
+**Seen** once, [on 60 machines](../../runs/bad-day.md) with 1 s blocks, in an overload with no fault.
 
 **Likely cause,** by reading. A node forwarded late accepted calls by their arrival, so a resent one could be in no window. Among over 50 validators, the node's own turn comes too late to save it.
 

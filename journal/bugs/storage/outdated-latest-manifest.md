@@ -1,6 +1,6 @@
 # A power cut could bring back a commit whose segment was gone
 
-[A trial](../../decisions/trial-of-syncs-and-archive.md) found this by reading, and reproduced it on a simulated disk. No real power cut met it.
+[A trial](../../runs/trial-of-syncs-and-archive.md) found this by reading, and reproduced it on a simulated disk. No real power cut met it.
 
 Opening a store took `manifest.latest` if its unsynced runs were whole, and did not look at its other segments. Those are usually the checkpoint's, which stay.
 But a staged segment can be synced by one checkpoint, be unused at the next, and be used again later. It then has no unsynced run and no checkpoint keeps it, so it is removed once it is unused.

@@ -27,7 +27,7 @@ thread_local! {
 
 /// Makes this thread keep the votes that it signs and the keys that it admits, and know those again without a pairing.
 ///
-/// That saves a simulation a quarter of its time: see `journal/decisions/seeds-of-0.9.0.md`. A node leaves it off, since
+/// That saves a simulation a quarter of its time: see `journal/runs/seeds-of-0.9.0.md`. A node leaves it off, since
 /// it signs only its own votes, and the memory has no bound.
 pub fn remember_signatures() {
     KNOWN.set(Some(Known::default()));

@@ -24,7 +24,7 @@ use tokio::{
 const ASYNC_THREADS: usize = 8;
 
 /// With more validators than this, a small machine handles messages on one thread. Two would spend a fifth of
-/// their time waking each other. See `journal/decisions/cost-of-a-peer.md`.
+/// their time waking each other. See `journal/runs/cost-of-a-peer.md`.
 const CROWD: usize = 100;
 
 /// How long a stop waits for the archive.

@@ -2,7 +2,7 @@
 //!
 //! There are two libraries. Both follow ZIP-215, which leaves no signature open to interpretation, so they agree. The
 //! wide one is faster, but young. So it sees only what a validator has vouched for, and neither its "no" nor its panic is
-//! final: a bug in it cannot stop the chain, and only a validator could exploit one. `journal/decisions/dependencies-runtime.md` has the reasons.
+//! final: a bug in it cannot stop the chain, and only a validator could exploit one. `journal/runs/dependencies-runtime.md` has the reasons.
 
 #![allow(
     clippy::disallowed_methods,

@@ -1,4 +1,4 @@
-//! What failing seeds have shown, as scripts. `journal/decisions/seeds-of-0.8.0.md` and `seeds-of-0.9.0.md` name the seeds.
+//! What failing seeds have shown, as scripts. `journal/runs/seeds-of-0.8.0.md` and `seeds-of-0.9.0.md` name the seeds.
 
 use crate::recoveries::{ALL, apply, restore_to_the_start};
 use std::time::Duration;
