@@ -54,3 +54,4 @@ Each change to an existing test or judge, with its reason and a second reader's 
 | [changed-tests-for-wrong-answers.md](changed-tests-for-wrong-answers.md) | A second reading of the tests that changed with the fixes to wrong answers |
 | [changed-tests-for-cheap-calls-and-budget.md](changed-tests-for-cheap-calls-and-budget.md) | A second reading of the tests that changed with cheap calls, the budget and reservations |
 | [changed-tests-for-convert-once-and-peak.md](changed-tests-for-convert-once-and-peak.md) | A second reading of the tests that changed with converting once, honest weights and envelopes |
+| [for-0.9.0.md](for-0.9.0.md) | Tests that changed in the last work on 0.9.0, and a reading of its riskiest changes |
