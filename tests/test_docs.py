@@ -75,9 +75,15 @@ def test_named_commands_and_options_exist():
 
 
 def test_the_index_lists_every_page_and_the_journal_every_entry():
-    for index, folder in [("docs/README.md", "docs/"), ("journal/README.md", "journal/")]:
+    parts = [f"journal/{name}/" for name in ("bugs", "changed-tests", "decisions", "runs")]
+    for folder in ["docs/", "journal/", *parts]:
+        index = f"{folder}README.md"
         text = (ROOT / index).read_text()
         names = [name.removeprefix(folder) for name in PAGES if name.startswith(folder) and name != index]
+        if folder == "journal/":
+            names = [
+                it for it in names if it.endswith("README.md") or not f"{folder}{it}".startswith(tuple(parts))
+            ]
         assert [name for name in names if not re.search(rf"[(/]{name}\)", text)] == []
 
 
@@ -85,9 +91,11 @@ def test_the_known_issues_are_exactly_the_tests_that_are_expected_to_fail():
     sources = [(ROOT / name).read_text() for name in TRACKED if name.endswith((".rs", ".py"))]
     expected = {name for text in sources for name in re.findall(r"(?:fn |def test_)known_issue_(\w+)", text)}
     issues = (ROOT / "README.md").read_text().split("## Known issues")[1]
-    rows = [line.rsplit("|", 2)[1] for line in issues.splitlines() if line.startswith("|")]
+    lines = (issues + (ROOT / "docs/known-issues.md").read_text()).splitlines()
+    cells = [line.rsplit("|", 2)[1] for line in lines if line.startswith("|")]
+    rows = [cell for cell in cells if cell not in (" Test ", "---")]
     assert {name for row in rows for name in re.findall(r"`(\w+)`", row)} == expected
-    assert f"\n{len(rows[2:])} bugs are open" in issues
+    assert f"\n{len(rows)} bugs are open" in issues
 
 
 def test_planted_mistakes_are_caught():

@@ -5,11 +5,12 @@ import os
 import resource
 import signal
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import pytest
 import urllib3
 from harness import PROGRAM, Devnet, attempt, eventually, fetch, frozen, plant_disagreement, running, stop
+from mock_chain import MockNode, problem
 
 
 def await_absent(devnet, *names):
@@ -95,6 +96,18 @@ def test_two_operators_cannot_both_get_leave_to_stop_and_a_stranger_cannot_ask(d
         return "leave to stop" in said and said
 
     assert "node0" in eventually("a refusal that names the cause", refusal)
+
+
+def test_the_yes_of_a_release_that_gives_no_leave_is_not_passed_on(devnet):
+    node = devnet.status_when("a yes", lambda status: status["node"]["leave"]["may_stop"])["node"]
+    with closing(MockNode({})) as old:
+        old.faults = {
+            "POST /v1/node/leave": problem(404, "not-found"),
+            "GET /v1/node": (200, node | {"version": "0.5.0", "leave": None}, {}),
+            "GET /v1/genesis": (200, fetch(f"{devnet.apis[0]}/v1/genesis").encode(), {}),
+        }
+        code, said = ask(devnet.homes[0], "may-stop", f"--api=127.0.0.1:{old.server_port}")
+    assert code != 0, said
 
 
 def test_the_leave_of_a_halted_validator_holds_after_it_has_mended_itself(devnet):

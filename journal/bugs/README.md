@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found the bug, how it showed, its cause, the fix, its test and its cost. [The known issues](../docs/known-issues.md) list those that are open.
+Each file says who found the bug, how it showed, its cause, the fix, its test and its cost. [The known issues](../../docs/known-issues.md) list those that are open.
 
 ## Budget
 
