@@ -13,7 +13,7 @@ The weaker changes come first. *Unlisted* means that no author's list had it.
 | `scripts/outside-checker/inject.py` | Unlisted. The faults are at fixed heights. The first kill of 19 validators meets the fold's trial, and met v2's migration. Clocks are set only with `--set-clocks` | v2 now ends within a few blocks. Rehearsals share one machine | **Weaker in those two points.** A run without the option skips the clocks silently. It also has a third power loss and 30 damaged files for 4, and the kills and pauses last as long |
 | `scripts/outside-checker/costs.py` | A fault may meet a notice. The backup must meet an upgrade too, and saved work has a new rule | The conversion now happens in the notice | **Weaker for migrations,** and stricter otherwise. It was fixed before the run, and the rules on the budget are the same |
 | `sim/src/check/pace.rs` | `may_hold` excuses a block without a step. That needs a liar or a fault, a step of over a sixth of a slot, and the least pace since H + 10 | Four failing seeds were 10 to 40 steps ahead of the schedule. A fifth showed a real bug, which is fixed and not excused | **Weaker, and allowed.** Seeds, loads and faults are the same. With such steps this sum is the only bound left, since the other clause credits each block with one more step. No planted bug tests the excuse |
-| `tests/test_health.py` | `test_the_yes_of_a_release_that_gives_no_leave_is_not_passed_on` is deleted | The advice for nodes of 0.6.0 and earlier is deleted too | **Weaker.** It did not fail, and its message is gone. A 404 is still never a yes, by the code, but no test demands that now |
+| `tests/test_health.py` | `test_the_yes_of_a_release_that_gives_no_leave_is_not_passed_on` was deleted, and restored after this reading. It accepts any failure, where it demanded exit code 3 and the version | The advice for nodes of 0.6.0 and earlier is deleted | **Weaker by that advice.** It still demands that a 404 is never a yes |
 | `cli/tests/released/make` | Its loads ignore the problems `budget` and `capacity` | A busy machine's times say nothing about stored data | **Weaker,** but it only makes the data. Every other problem ends it |
 | `sim/src/run/{mod,watch}.rs` | A validator that its damaged vote record has stopped counts as hit until it votes | It had fetched the tip, but the damage still kept it out | A wider excuse, and sound. It needs injected damage and a panic. It reaches only the pace and one counter, and not the budget or the time to return. No planted bug tests it |
 | `sim/src/check/halts.rs` | A halt for a record's hash has a cause if the run flipped a byte in that file | The judge knew only the words for a failed checksum | The judge was wrong. A new case shows that a flip in another file excuses nothing |
@@ -28,6 +28,7 @@ The weaker changes come first. *Unlisted* means that no author's list had it.
 | `scripts/outside-checker/plant.py` | A false counter is not planted at H, and a second run copies one of the checker's own calls | The first was no bug, and the second crashed the books | As strict. The rules are the same |
 | `tests/{harness,conftest,authoring}.py`, and their users | The commands come from `driver.py`, and 15 cases moved to another file. One request has a limit of 30 s | One copy of the code | As strict. The limits, pauses and assertions are the same |
 | `.ci/run`, `.config/nextest.toml`, `pytest.ini`, `scripts/{test,fuzz}` | Other lanes and another order, and the marker `offline` | CI took too long | As strict. Every part still runs, with no retries. CI does not use `--quick` |
+| `tests/test_docs.py` | Each folder of the journal has its own index, and the known issues are read from two pages | The pages moved | As strict. Every entry must be listed, and the rows must still match the expected failures and their count |
 | `engine/tests/engine/{golden_4,golden_corners}.rs` | Under protocol 6 one record has another name, and the block weight is raised first | Protocol 6 is pinned too | As strict. The pins of protocols 4 and 5 are the same |
 | `engine/tests/engine/way_back.rs` | It compares four fields, and has four zeros as a literal | Their type is gone | As strict |
 | `cli/tests/released/main.rs` | It strips the first row's blanks only for 0.7.0 and 0.8.0. Its networks use a real disk | 0.9.0 writes those blanks. Syncs should be real | Stricter |
