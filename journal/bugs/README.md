@@ -9,6 +9,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [budget-in-simulation.md](budget/budget-in-simulation.md) | Seeds of the simulation passed the budget |
 | [burst-of-holds.md](budget/burst-of-holds.md) | A burst of holds passed the budget |
 | [cleaner-falls-behind.md](budget/cleaner-falls-behind.md) | Under holds with memos, the state took 1.8 times its live size |
+| [damaged-base.md](budget/damaged-base.md) | Damage to a file that only the stager's base uses shows late (the test was wrong) |
 | [dear-step.md](budget/dear-step.md) | One very dear step passes the budget if it is not staged |
 | [escaped-memos-overrun-every-validator.md](budget/escaped-memos-overrun-every-validator.md) | 600 dear calls overran validators |
 | [expiring-holds-shut-out-payments.md](budget/expiring-holds-shut-out-payments.md) | Expiring holds left room for only 500 payments |

@@ -6,7 +6,11 @@ mod saved;
 
 use proptest::prelude::*;
 use serde_json::{Value, json};
-use std::sync::Arc;
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    sync::Arc,
+};
 use stepwise_engine::{Draft, Proposal, Staged, Stager, State, Worked, item::account_key};
 use stepwise_fixtures::ledger::*;
 use stepwise_state::{Disk, SAVED_NAME, Store};
@@ -26,6 +30,14 @@ struct Follower {
     stager: Stager,
     /// The state at H-1, on a disk that never loses power.
     before_h: State,
+    bases: Bases,
+}
+
+/// The commits that the stager has worked on. Their files stay for its sake, and only a read shows damage to one.
+#[derive(Default)]
+struct Bases {
+    files: RefCell<BTreeSet<String>>,
+    is_damaged: Cell<bool>,
 }
 
 #[derive(Clone, Debug)]
@@ -54,7 +66,7 @@ impl Follower {
         chain.prepare(runtime);
         let before_h = chain.state.clone();
         chain.restart();
-        Self { stager: Stager::new(chain.store.clone()), chain, before_h }
+        Self { stager: Stager::new(chain.store.clone()), chain, before_h, bases: Bases::default() }
     }
 
     /// On the layout that `runtime` converts.
@@ -74,6 +86,7 @@ impl Follower {
     }
 
     fn stage(&self, state: &State, pieces: usize) {
+        self.bases.files.borrow_mut().extend(self.used_files());
         // A fault costs only what is staged.
         (0..pieces).find(|_| matches!(self.stager.work(state, &|| ()), Ok(Worked::Idle)));
     }
@@ -119,7 +132,8 @@ impl Follower {
     }
 
     /// A chunk that keeps to the reach converts nothing, neither at its leader nor at a voter, and falls short of it only
-    /// for a ceiling on items. It moves the cursor if anything is staged.
+    /// for a ceiling on items. It moves the cursor if anything is staged. If a draft finds a base damaged, all that holds once
+    /// the stager has worked again.
     fn keeps_to(&self, reach: &Position) {
         let state = &self.chain.state;
         let [mut leader, mut voter, mut eager] =
@@ -131,9 +145,18 @@ impl Follower {
         leader.adopt_to(reach, u32::MAX).unwrap();
         eager.sweep_to(reach, u32::MAX).unwrap();
         let block = leader.propose(leader.steps(), 0, Vec::new(), Vec::new(), &|| true).unwrap().block;
-        assert!(voter.follow(&block, true).unwrap());
+        let follows = voter.follow(&block, true).unwrap();
+        let has_met_damage = self.bases.is_damaged.get() && self.stager.reach(state).unwrap() < *reach;
+        if has_met_damage {
+            self.stage(state, usize::MAX);
+        }
+        assert!(follows || has_met_damage && voter.follow(&block, true).unwrap());
         voter.apply(&block).unwrap();
         state.draft().unwrap().apply(&block).unwrap();
+        if has_met_damage {
+            drop((leader, voter, eager));
+            return self.keeps_to(&self.stager.reach(state).unwrap());
+        }
         if !self.stager.has_lost_file() {
             assert_eq!((leader.unstaged_weight(), voter.unstaged_weight()), (0, 0));
             assert_eq!(leader.steps() > 0, eager.steps() > 0);
@@ -142,12 +165,16 @@ impl Follower {
         }
     }
 
-    fn unused_files(&self) -> Vec<String> {
+    fn used_files(&self) -> Vec<String> {
         let copy = self.chain.disk.copy();
         // Otherwise the store would keep what is saved.
         let _ = copy.remove(SAVED_NAME);
         drop(Store::open(Arc::new(copy.clone())).unwrap());
-        let used = copy.list().unwrap();
+        copy.list().unwrap()
+    }
+
+    fn unused_files(&self) -> Vec<String> {
+        let used = self.used_files();
         let is_unused = |name: &String| !used.contains(name) && name != "manifest.latest";
         self.chain.disk.list().unwrap().into_iter().filter(is_unused).collect()
     }
@@ -155,6 +182,7 @@ impl Follower {
     fn damage(&self, which: usize, how: u8) {
         let (disk, names) = (&self.chain.disk, self.unused_files());
         let Some(name) = names.get(which % names.len().max(1)) else { return };
+        self.bases.is_damaged.update(|it| it || self.bases.files.borrow().contains(name));
         let file = disk.open(name).unwrap();
         let size = file.size().unwrap();
         match how {
@@ -315,7 +343,7 @@ fn a_chunk_that_keeps_to_the_reach_converts_nothing_in_a_return_or_under_a_ceili
         }
         chain.decide(Action::Pace(Ceiling { steps: None, items: Some(items) }));
         let (stager, before_h) = (Stager::new(chain.store.clone()), chain.state.clone());
-        let mut follower = Follower { chain, stager, before_h };
+        let mut follower = Follower { chain, stager, before_h, bases: Bases::default() };
         let blocks = (0..200).find(|_| {
             follower.stage_all();
             follower.lead(None, &[]);
@@ -415,6 +443,45 @@ fn nothing_counts_as_staged_after_damage_or_a_repair() {
     let draft = follower.block(2, &[], |_| ());
     assert!(draft.unstaged_weight() >= 2 * follower.chain.state.params().step_weight);
     assert_eq!(follower.stager.staged(&follower.chain.state), Staged::default());
+}
+
+/// All is staged. A block has then given up a file of the stager's base, and something has cut that file.
+fn with_a_damaged_base() -> Follower {
+    let mut follower = Follower::before("marrow-v2", &accounts(40, 0), 1, Protocol::newest());
+    let calls = [transfer("a0", "a1", 1)];
+    follower.stage(&follower.chain.state, usize::MAX);
+    follower.lead(Some([0x40; 32]), &calls);
+    follower.stage(&follower.chain.state, usize::MAX);
+    let files = follower.used_files();
+    follower.block(0, &calls, |_| ());
+    follower.damage(follower.unused_files().iter().position(|name| files.contains(name)).unwrap(), 1);
+    follower
+}
+
+#[test]
+fn a_damaged_base_holds_a_voter_up_only_until_its_stager_has_worked_again() {
+    let follower = with_a_damaged_base();
+    let (state, stager) = (&follower.chain.state, &follower.stager);
+    let [mut leader, mut voter] = [(); 2].map(|()| state.draft().unwrap().adopting(stager));
+    leader.adopt_to(&stager.reach(state).unwrap(), u32::MAX).unwrap();
+    assert!(leader.unstaged_weight() > 0);
+    assert_eq!(stager.reach(state), state.position().unwrap());
+    let block = leader.propose(leader.steps(), 0, Vec::new(), Vec::new(), &|| true).unwrap().block;
+    assert!(!voter.follow(&block, true).unwrap());
+
+    // A fault of the disk could halt the node.
+    assert!(!stager.work(state, &|| ()).unwrap_err().is_of_disk());
+    assert!(follower.stage_all().is_all && voter.follow(&block, true).unwrap());
+    voter.apply(&block).unwrap();
+    assert_eq!(voter.unstaged_weight(), 0);
+    state.draft().unwrap().apply(&block).unwrap();
+}
+
+#[test]
+fn a_migration_with_a_damaged_base_ends_as_offline() {
+    let mut follower = with_a_damaged_base();
+    follower.lead(None, &[]);
+    follower.ends_as_offline();
 }
 
 #[test]
@@ -589,8 +656,12 @@ fn a_census_from_before_h_knows_the_entries_that_later_blocks_add() {
     }
     again.state.compile_ahead().unwrap();
     assert!(again.state.needs_census());
-    let mut follower =
-        Follower { stager: Stager::new(again.store.clone()), before_h: again.state.clone(), chain: again };
+    let mut follower = Follower {
+        stager: Stager::new(again.store.clone()),
+        before_h: again.state.clone(),
+        chain: again,
+        bases: Bases::default(),
+    };
     for accounts in [1..20, 20..40] {
         follower.stage_all();
         follower.block(0, &Vec::from_iter(accounts.map(|it| place_hold(&format!("a{it}"), 0, 1))), |_| ());

@@ -17,6 +17,7 @@ impl Follower {
             stager: Stager::keeping(chain.store.clone(), &chain.state, None),
             before_h: chain.state.clone(),
             chain,
+            bases: Bases::default(),
         }
     }
 
@@ -173,7 +174,7 @@ fn a_cancellation_and_a_lapse_free_the_work() {
         chain.govern(vec![Message::Upload(code("marrow-v2"))]);
         chain.state.compile_ahead().unwrap();
         let stager = Stager::keeping(chain.store.clone(), &chain.state, None);
-        let mut follower = Follower { stager, before_h: chain.state.clone(), chain };
+        let mut follower = Follower { stager, before_h: chain.state.clone(), chain, bases: Bases::default() };
         follower.stage_all();
         assert!(follower.unused_files().len() > 1);
         if is_cancelled {
