@@ -79,6 +79,7 @@ What was measured, tried and read, and what that showed.
 | [seeds-with-saved-staging.md](seeds-with-saved-staging.md) | New seeds with saved staging and the splice |
 | [seeds-of-0.9.0.md](seeds-of-0.9.0.md) | The seeds of 0.9.0, and what a seed costs |
 | [release-0.8.0.md](release-0.8.0.md) | The checks before 0.8.0's release |
+| [release-0.9.0.md](release-0.9.0.md) | The checks before 0.9.0's release, and the commit of each new format |
 | [fourth-outside-tests.md](fourth-outside-tests.md) | What outside tests of commit f3edb2fa covered |
 | [outside-test-of-envelopes.md](outside-test-of-envelopes.md) | Attempts to make a payment in an envelope run twice, vanish or leak |
 | [seeds-that-might-be-unsafe.md](seeds-that-might-be-unsafe.md) | Six seeds that might have been failures of safety |
