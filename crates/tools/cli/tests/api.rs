@@ -344,7 +344,11 @@ fn a_cancelled_upgrade_is_not_ready(net: &Net) {
 }
 
 fn an_upgrade_is_signed_offline(net: &Net) {
-    let motion = net.ok("upgrade propose --code V2 --height +40 --items-per-block 5 --out proposal.json");
+    let mut motion = net.ok("upgrade propose --code V2 --height +40 --items-per-block 5 --out proposal.json");
+    // The deadline is advice for offline signers, and no part of what they sign.
+    let decide_by = motion.as_object_mut().unwrap().remove("decide_by").unwrap().as_u64().unwrap();
+    let notice = net.get("/v1/upgrade").json(200)["notice_blocks"].as_u64().unwrap();
+    assert_eq!(motion["action"]["upgrade"]["height"], decide_by + notice);
     assert_eq!(motion["action"]["upgrade"]["code_hash"], json!(Hash::of(&fs::read(V2).unwrap())));
     assert_eq!(net.run("upgrade approve proposal.json --key members/0.key").0, 1, "not an operator");
     assert_eq!(net.run("upgrade approve proposal.json --key net/operators/0.key --out members/0.key").0, 1);
