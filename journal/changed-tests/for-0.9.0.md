@@ -16,6 +16,7 @@ The weaker changes come first. *Unlisted* means that no author's list had it.
 | `tests/test_health.py` | `test_the_yes_of_a_release_that_gives_no_leave_is_not_passed_on` was deleted, and restored after this reading. It accepts any failure, where it demanded exit code 3 and the version | The advice for nodes of 0.6.0 and earlier is deleted | **Weaker by that advice.** It still demands that a 404 is never a yes |
 | `cli/tests/released/make` | Its loads ignore the problems `budget` and `capacity` | A busy machine's times say nothing about stored data | **Weaker,** but it only makes the data. Every other problem ends it |
 | `sim/src/run/{mod,watch}.rs` | A validator that its damaged vote record has stopped counts as hit until it votes | It had fetched the tip, but the damage still kept it out | A wider excuse, and sound. It needs injected damage and a panic. It reaches only the pace and one counter, and not the budget or the time to return. No planted bug tests it |
+| `engine/tests/engine/staging.rs` | `any_staging_gives_the_headers_of_none` had failed. A voter may now wait for its stager, if the test has damaged a file of the stager's base and the reach has fallen | Only a read shows such damage, so it is met after the reach was taken | A new excuse, and sound. The test had forbidden a fault to cost time. Headers are still compared, and every assertion runs again once the stager has worked. The damage counts for the rest of that case. Two new tests pin the wait, and the cases and their number are the same |
 | `sim/src/check/halts.rs` | A halt for a record's hash has a cause if the run flipped a byte in that file | The judge knew only the words for a failed checksum | The judge was wrong. A new case shows that a flip in another file excuses nothing |
 | `offline/src/verify/tests/gaps.rs` | The expected failure of an audit before a gap is a test of a limit | Retired keys could have made those blocks | It could never pass, since the test beside it demands a refusal for the same input. But **this limit comes from today's formats.** A header that commits to all earlier ones could lift it for new blocks. The copy that ends at the gap passes for a forger too, and the manual warns of that |
 | `engine/tests/engine/brakes.rs` | The same for a late cancellation | The blocks equal those of a chain on which nobody cancels | It could never pass. Both sides of the lock height are pinned |
@@ -29,6 +30,8 @@ The weaker changes come first. *Unlisted* means that no author's list had it.
 | `tests/{harness,conftest,authoring}.py`, and their users | The commands come from `driver.py`, and 15 cases moved to another file. One request has a limit of 30 s | One copy of the code | As strict. The limits, pauses and assertions are the same |
 | `.ci/run`, `.config/nextest.toml`, `pytest.ini`, `scripts/{test,fuzz}` | Other lanes and another order, and the marker `offline` | CI took too long | As strict. Every part still runs, with no retries. CI does not use `--quick` |
 | `tests/test_docs.py` | Each folder of the journal has its own index, and the known issues are read from two pages | The pages moved | As strict. Every entry must be listed, and the rows must still match the expected failures and their count |
+| `cli/tests/api.rs` | It had failed. It takes `decide_by` out of a proposal before it compares that with the decided motion | That field is new, and no approval covers it | As strict. The field's value is checked, and the rest must be equal as before |
+| `.config/nextest.toml` | The TCP test of the largest block takes eight of the runner's places | It passed, but took 202 s without cores | Its assertions and limits are the same. It meets less competition |
 | `engine/tests/engine/{golden_4,golden_corners}.rs` | Under protocol 6 one record has another name, and the block weight is raised first | Protocol 6 is pinned too | As strict. The pins of protocols 4 and 5 are the same |
 | `engine/tests/engine/way_back.rs` | It compares four fields, and has four zeros as a literal | Their type is gone | As strict |
 | `cli/tests/released/main.rs` | It strips the first row's blanks only for 0.7.0 and 0.8.0. Its networks use a real disk | 0.9.0 writes those blanks. Syncs should be real | Stricter |
