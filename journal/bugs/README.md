@@ -729,3 +729,4 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [young-archive-fills-mount-point.md](storage/young-archive-fills-mount-point.md) | A young archive was written beneath its mount point |
 | [archive-behind-changed-link.md](storage/archive-behind-changed-link.md) | Behind a changed link, the archive was written to the old disk |
 | [last-blocks-stay-out-of-archive.md](storage/last-blocks-stay-out-of-archive.md) | A stopped chain's last blocks never reached the history archive |
+| [unused-pages-taken-back.md](storage/unused-pages-taken-back.md) | A commit took back pages that were damaged while no commit used them |

@@ -112,6 +112,7 @@ impl Store {
         cleanable.segments.retain(|number, _| !pinned.contains(*number));
         super::scratch::discount(&mut cleanable, segments);
         *tree.origin.write() = Cleaning::after(&cleanable, page_bytes);
+        self.shared.spooled.watch_unused(&manifest);
         let spooled_bytes = waiting.iter().map(|(_, segment)| u64::from(segment.usage.size)).sum();
         self.note_commit(
             manifest.clone(),

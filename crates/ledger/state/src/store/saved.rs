@@ -235,6 +235,7 @@ impl Store {
                 unsynced.lock().note_unused(number, *size);
             }
         }
+        self.shared.spooled.watch_unused(&manifest);
         let open = |numbers: &mut dyn Iterator<Item = &u32>| {
             numbers.map(|number| Some((*number, files.get(number)?.clone()))).collect::<Option<Vec<_>>>()
         };

@@ -24,6 +24,7 @@ use super::{
     cache::Cache,
     commit::{Placed, settle_all},
     files::Files,
+    manifest::Manifest,
     record::Location,
     segment::{self, Segment, Segments, Usage},
 };
@@ -34,6 +35,9 @@ const BEING_WRITTEN: u64 = u64::MAX;
 
 /// Stands for the version of a segment that is known to be damaged.
 const SPOILED: u64 = u64::MAX - 1;
+
+/// Stands for the version of a borrowed segment while the latest commit uses it, since the store may append to it.
+const IN_USE: u64 = u64::MAX - 2;
 
 /// A segment is read for its checksum in pieces of this size.
 const READ_BYTES: u32 = 256 << 10;
@@ -49,7 +53,7 @@ struct Spooled {
     /// Whether it is the store's, which may go on appending to it.
     is_borrowed: bool,
     synced: AtomicU32,
-    /// The file's version after the spool's last write.
+    /// The file's version after the spool's last write, or when the last commit that used a borrowed one was replaced.
     version: AtomicU64,
     /// What the spool has written to it.
     written: Mutex<Content>,
@@ -152,7 +156,7 @@ impl Store {
         is_borrowed: bool,
     ) -> Arc<Spooled> {
         let (synced, version) =
-            (AtomicU32::new(0), AtomicU64::new(if is_borrowed { 0 } else { BEING_WRITTEN }));
+            (AtomicU32::new(0), AtomicU64::new(if is_borrowed { IN_USE } else { BEING_WRITTEN }));
         let (written, was_changed) = Default::default();
         let _held = Arc::new(BTreeSet::from([number]));
         self.shared.unsynced.lock().hold(&_held);
@@ -409,9 +413,7 @@ impl Spooled {
 
     fn check(&self) -> Result<()> {
         let (before, now) = (self.version.load(SeqCst), self.file.version().ok());
-        if before == BEING_WRITTEN
-            || now.is_some_and(|now| now == before || self.is_borrowed && before != SPOILED)
-        {
+        if before == BEING_WRITTEN || now.is_some_and(|now| now == before || before == IN_USE) {
             return Ok(());
         }
         // A backup or a scanner may have touched the file. Under the lock, it is read only once.
@@ -465,6 +467,17 @@ impl Register {
         let known = self.known();
         let pinned = known.iter().filter(|it| !it.is_borrowed && Arc::strong_count(it) > 1);
         pinned.map(|it| (it.number, it.file.clone(), it.synced.load(SeqCst), it.has_only_branches)).collect()
+    }
+
+    /// Notes which borrowed segments the latest commit uses. Nothing may change the others, which a later one can take back.
+    pub fn watch_unused(&self, latest: &Manifest) {
+        for spooled in self.known().iter().filter(|it| it.is_borrowed) {
+            if latest.segments.contains_key(&spooled.number) {
+                spooled.set_version(IN_USE);
+            } else if spooled.version.load(SeqCst) == IN_USE {
+                spooled.file.version().into_iter().for_each(|version| spooled.set_version(version));
+            }
+        }
     }
 
     /// Whether no spool has made or borrowed a segment that the store still has to deal with.

@@ -204,6 +204,30 @@ fn spooled_patches_keep_their_pages_though_the_commits_meanwhile_use_none() {
     swept.check_tree(&store.latest().0);
 }
 
+#[test]
+fn no_commit_takes_back_pages_that_were_damaged_while_none_used_them() {
+    for is_cut in [false, true] {
+        let (disk, store) = new_store();
+        let swept = rewrap(bulky(&store, 1));
+        let former = disk.list().unwrap();
+        let excerpt = swept.tree.excerpt(Range::ALL.map(|_| Spans::between(&[], None))).unwrap();
+        let mut spool = store.spool().unwrap();
+        let (_, seal) = spool.write(&excerpt, 0).unwrap();
+        spool.sync().unwrap();
+        let adopted = store.empty().overlaid(&excerpt).unwrap();
+        store.commit(&store.empty(), &[]).unwrap();
+        seal.check().unwrap();
+
+        let files = former.iter().filter(|it| it.ends_with(".segment")).filter_map(|it| disk.open(it).ok());
+        let file = files.max_by_key(|it| it.size().unwrap()).unwrap();
+        let middle = file.size().unwrap() / 2;
+        if is_cut { file.truncate(middle) } else { file.write_at(middle, &[0x55; 64]) }.unwrap();
+        assert!(seal.check().is_err() && store.has_lost_staged_file());
+        assert!(store.commit(&adopted, &[]).is_err());
+        Store::open_read_only(Arc::new(disk)).unwrap().audit().unwrap();
+    }
+}
+
 /// Spools patches for pages that a commit has just given up, and commits them. Gives what their seal said before that,
 /// and the bytes that the commit added. A stager `holds` the commit that it converts, until it has a later one.
 fn spool_after_the_pages_went(holds: bool) -> (stepwise_state::Result<()>, u64) {
