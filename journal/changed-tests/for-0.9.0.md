@@ -42,7 +42,7 @@ The weaker changes come first. *Unlisted* means that no author's list had it.
 
 ## The product's changes
 
-The same reading found no new loss, wrong answer, fork, hang or crash.
+The same reading found no new loss, wrong answer, fork, hang or crash. A random test, and not the reading, then found the bug behind the last row.
 
 | Question | Answer |
 |---|---|
@@ -54,5 +54,6 @@ The same reading found no new loss, wrong answer, fork, hang or crash.
 | Can a reused tile show old bytes? | No. Every field is renewed, and the hash is checked afterwards |
 | Do all nodes weigh the largest envelope alike? | Yes. Its cap follows from the state and the block's sweep, and only protocol 6 has envelopes |
 | Did the named rules change protocols 1 to 5? | No. Each starts at the version that was compared before, and the system's records have the same bytes |
+| Can a commit's own write spoil staged work, since [unused files are watched](../bugs/storage/unused-pages-taken-back.md)? | No. A file takes no more records once the ledger has given it up, and its version is noted after that |
 
 It did not read the server's moved limits or the stager's split `work.rs` line by line.
