@@ -13,6 +13,7 @@ What was measured, tried and read, and what that showed.
 | [bad-day.md](bad-day.md) | The bad day on 60 machines |
 | [where-the-time-goes.md](where-the-time-goes.md) | Each phase of the bad day beside its limit, and what the machines did meanwhile |
 | [runs-of-0.9.0.md](runs-of-0.9.0.md) | The bad day and the peak on 60 machines, before and after the last fixes of 0.9.0 |
+| [features-beside-0.8.0.md](features-beside-0.8.0.md) | Payments, the offline tools, reads and state sync of 0.9.0 beside 0.8.0 |
 | [cost-of-a-peer.md](cost-of-a-peer.md) | What each peer costs |
 | [whole-job-at-marrows-size.md](whole-job-at-marrows-size.md) | The whole job on 120 million accounts |
 | [read-speed.md](read-speed.md) | Reads and proofs on one core |
