@@ -93,3 +93,4 @@ What was measured, tried and read, and what that showed.
 | [second-trial-of-an-own-ledger.md](second-trial-of-an-own-ledger.md) | On a founded network, an upgrade takes a third of the commands of 0.8.0, and the founding 70% |
 | [trial-of-the-promises-with-tiles.md](trial-of-the-promises-with-tiles.md) | Clients' records under faults, and in an update from 0.8.0, with tiles and reservations |
 | [trial-of-saved-staging-and-the-splice.md](trial-of-saved-staging-and-the-splice.md) | Clients' records while staged work is killed, damaged and put back |
+| [trial-of-the-promises-for-0.9.0.md](trial-of-the-promises-for-0.9.0.md) | Clients' records with payment ids, kills at commits and small tile caches, and 119 outside scripts |
