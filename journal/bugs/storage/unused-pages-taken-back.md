@@ -12,3 +12,14 @@ That went on after the ledger had given the file up. A block that adopted the wo
 **Cost.** One `stat` when a borrowed file falls out of use, and none was timed. Such a file has no checksum, so a backup that changes its time costs the work that borrows it.
 
 **What remains.** A change that keeps the file's size goes unseen if it comes while the node is off, or before the work borrows the file. It is then found as any damage to the ledger is.
+
+## Two more, from running the same tests again
+
+Both failed before that fix too, once each in about 30 runs of both tests. Their cases are kept in `crates/ledger/engine/tests/proptest-regressions/`, and pass with the fixes.
+
+| What showed | Cause | Fix |
+|---|---|---|
+| A commit was refused, which restarts a node | A block's sweep adopted from a file, then met a damaged base, and so marked that file as spoiled | A sweep looks at its files again at its end, and redoes what they spoil |
+| An unused file stayed until the next start | The stager's removal of it failed, and had already taken it off the list | It goes back on the list |
+
+Four failures in about 200 runs say that these tests have more to find. CI runs each once, with 96 new cases.

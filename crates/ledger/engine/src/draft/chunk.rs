@@ -72,7 +72,8 @@ impl Draft {
                 self.closed(&self.stages[index])?;
             }
         }
-        Ok(true)
+        // A later piece may have met damage, and so spoiled a file from which an earlier one has adopted.
+        if self.intact_stages().len() < self.stages.len() { self.follow(block, may_wait) } else { Ok(true) }
     }
 
     /// Runs a block's sweep, and gives the index of its stage.

@@ -150,11 +150,11 @@ impl Unsynced {
     }
 
     /// Gives the unused segments that no durable manifest names, and that nothing holds.
-    pub fn take_removable(&mut self) -> Vec<u32> {
+    pub fn take_removable(&mut self) -> Vec<(u32, u32)> {
         let held = self.held();
         let named = self.saved.iter().map(|(_, named)| named).chain(held.iter().map(Arc::as_ref));
         let is_free = |number: &u32, _: &mut u32| named.clone().all(|named| !named.contains(number));
-        self.unused.extract_if(.., is_free).map(|(number, _)| number).collect()
+        self.unused.extract_if(.., is_free).collect()
     }
 }
 
@@ -249,10 +249,12 @@ impl Store {
         self.remove_segments(removable)
     }
 
-    pub(super) fn remove_segments(&self, numbers: Vec<u32>) -> Result<()> {
-        numbers
-            .into_iter()
-            .try_for_each(|number| remove_if_present(&*self.shared.disk, &segment::file_name(number)))
+    /// Those that a failure leaves stay on the list, for the next time.
+    pub(super) fn remove_segments(&self, removable: Vec<(u32, u32)>) -> Result<()> {
+        removable.iter().enumerate().try_for_each(|(done, (number, _))| {
+            remove_if_present(&*self.shared.disk, &segment::file_name(*number))
+                .inspect_err(|_| self.shared.unsynced.lock().unused.extend(removable[done..].iter().copied()))
+        })
     }
 }
 
