@@ -30,7 +30,7 @@ BUGS = {
     "misses the last block": ("signing.py", "self.expires + 1", "self.expires", "forgotten"),
     "skips a pruned block": ("client.py", "gone = height", "pass", "forgotten"),
     "stays with one node": ("client.py", "self._nodes.move_on()", "pass", "cut_off"),
-    "ignores Retry-After": ("nodes.py", "max(rest, REST_SECONDS)", "REST_SECONDS", "retry_after"),
+    "ignores Retry-After": ("problems.py", "max(rest, REST_SECONDS)", "REST_SECONDS", "retry_after"),
     "stalls on a parked item": (
         "nodes.py",
         "setback.type not in ABOUT_THE_REQUEST |",
