@@ -12,6 +12,7 @@ The weaker changes come first. *Unlisted* means that no author's list had it.
 | `scripts/outside-checker/conduct.py` | Unlisted. It has 5 million accounts, and had 20 million. The upgrade to v2 has no ceiling | A larger fold outgrew the machines' memory and disks. A ceiling would also limit the work in the notice | **Weaker, and not allowed.** The manual and the journal state the size, and the check still fails. Its budget figures say nothing about 20 million |
 | `scripts/outside-checker/inject.py` | Unlisted. The faults are at fixed heights. The first kill of 19 validators meets the fold's trial, and met v2's migration. Clocks are set only with `--set-clocks` | v2 now ends within a few blocks. Rehearsals share one machine | **Weaker in those two points.** A run without the option skips the clocks silently. It also has a third power loss and 30 damaged files for 4, and the kills and pauses last as long |
 | `scripts/outside-checker/costs.py` | A fault may meet a notice. The backup must meet an upgrade too, and saved work has a new rule | The conversion now happens in the notice | **Weaker for migrations,** and stricter otherwise. It was fixed before the run, and the rules on the budget are the same |
+| The scripts of [the trial of the promises](../runs/trial-of-the-promises-for-0.9.0.md), which are not in the repository | They have 20,000 accounts by default, and leave out v4 on a slow machine. `unknown` is excused on a node with a new disk that lacks the blocks. Two clients wait before they ask or send | The machine was busy. The manual allows that answer | **The lighter load is weaker,** and v4 was made optional after a run that did not pass `verify`. The excuse is narrow and fits the manual. The reader judged these mostly from the author's list |
 | `sim/src/check/pace.rs` | `may_hold` excuses a block without a step. That needs a liar or a fault, a step of over a sixth of a slot, and the least pace since H + 10 | Four failing seeds were 10 to 40 steps ahead of the schedule. A fifth showed a real bug, which is fixed and not excused | **Weaker, and allowed.** Seeds, loads and faults are the same. With such steps this sum is the only bound left, since the other clause credits each block with one more step. No planted bug tests the excuse |
 | `tests/test_health.py` | `test_the_yes_of_a_release_that_gives_no_leave_is_not_passed_on` was deleted, and restored after this reading. It accepts any failure, where it demanded exit code 3 and the version | The advice for nodes of 0.6.0 and earlier is deleted | **Weaker by that advice.** It still demands that a 404 is never a yes |
 | `cli/tests/released/make` | Its loads ignore the problems `budget` and `capacity` | A busy machine's times say nothing about stored data | **Weaker,** but it only makes the data. Every other problem ends it |
@@ -30,6 +31,8 @@ The weaker changes come first. *Unlisted* means that no author's list had it.
 | `tests/{harness,conftest,authoring}.py`, and their users | The commands come from `driver.py`, and 15 cases moved to another file. One request has a limit of 30 s | One copy of the code | As strict. The limits, pauses and assertions are the same |
 | `.ci/run`, `.config/nextest.toml`, `pytest.ini`, `scripts/{test,fuzz}` | Other lanes and another order, and the marker `offline` | CI took too long | As strict. Every part still runs, with no retries. CI does not use `--quick` |
 | `tests/test_docs.py` | Each folder of the journal has its own index, and the known issues are read from two pages | The pages moved | As strict. Every entry must be listed, and the rows must still match the expected failures and their count |
+| `clients/python/tests/test_client_planted_bugs.py` | One bug is planted in `problems.py` | Its line moved there | As strict. It is the same bug, and the same test must catch it |
+| `engine/tests/proptest-regressions/` | Two cases that once failed now run first | They keep two fixes tested | Stricter |
 | `cli/tests/api.rs` | It had failed. It takes `decide_by` out of a proposal before it compares that with the decided motion | That field is new, and no approval covers it | As strict. The field's value is checked, and the rest must be equal as before |
 | `.config/nextest.toml` | The TCP test of the largest block takes eight of the runner's places | It passed, but took 202 s without cores | Its assertions and limits are the same. It meets less competition |
 | `engine/tests/engine/{golden_4,golden_corners}.rs` | Under protocol 6 one record has another name, and the block weight is raised first | Protocol 6 is pinned too | As strict. The pins of protocols 4 and 5 are the same |
@@ -42,7 +45,7 @@ The weaker changes come first. *Unlisted* means that no author's list had it.
 
 ## The product's changes
 
-The same reading found no new loss, wrong answer, fork, hang or crash. A random test, and not the reading, then found the bug behind the last row.
+The same reading found no new loss, wrong answer, fork, hang or crash. Random tests, and not the reading, then found the bugs behind the last two rows.
 
 | Question | Answer |
 |---|---|
@@ -55,5 +58,6 @@ The same reading found no new loss, wrong answer, fork, hang or crash. A random 
 | Do all nodes weigh the largest envelope alike? | Yes. Its cap follows from the state and the block's sweep, and only protocol 6 has envelopes |
 | Did the named rules change protocols 1 to 5? | No. Each starts at the version that was compared before, and the system's records have the same bytes |
 | Can a commit's own write spoil staged work, since [unused files are watched](../bugs/storage/unused-pages-taken-back.md)? | No. A file takes no more records once the ledger has given it up, and its version is noted after that |
+| Can a sweep that spoils its own files start again for ever? | No. Each round spoils a file for good, and nothing is adopted from such a file |
 
 It did not read the server's moved limits or the stager's split `work.rs` line by line.
