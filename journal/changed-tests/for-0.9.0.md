@@ -12,7 +12,7 @@ The weaker changes come first. *Unlisted* means that no author's list had it.
 | `scripts/outside-checker/conduct.py` | Unlisted. It has 5 million accounts, and had 20 million. The upgrade to v2 has no ceiling | A larger fold outgrew the machines' memory and disks. A ceiling would also limit the work in the notice | **Weaker, and not allowed.** The manual and the journal state the size, and the check still fails. Its budget figures say nothing about 20 million |
 | `scripts/outside-checker/inject.py` | Unlisted. The faults are at fixed heights. The first kill of 19 validators meets the fold's trial, and met v2's migration. Clocks are set only with `--set-clocks` | v2 now ends within a few blocks. Rehearsals share one machine | **Weaker in those two points.** A run without the option skips the clocks silently. It also has a third power loss and 30 damaged files for 4, and the kills and pauses last as long |
 | `scripts/outside-checker/costs.py` | A fault may meet a notice. The backup must meet an upgrade too, and saved work has a new rule | The conversion now happens in the notice | **Weaker for migrations,** and stricter otherwise. It was fixed before the run, and the rules on the budget are the same |
-| The scripts of [the trial of the promises](../runs/trial-of-the-promises-for-0.9.0.md), which are not in the repository | They have 20,000 accounts by default, and leave out v4 on a slow machine. `unknown` is excused on a node with a new disk that lacks the blocks. Two clients wait before they ask or send | The machine was busy. The manual allows that answer | **The lighter load is weaker,** and v4 was made optional after a run that did not pass `verify`. The excuse is narrow and fits the manual. The reader judged these mostly from the author's list |
+| The scripts of [the trial of the promises](../runs/trial-of-the-promises-for-0.9.0.md), which are not in the repository | They have 20,000 accounts by default, and leave out v4 on a slow machine. `unknown` is excused on a node with a new disk that lacks the blocks. Two clients wait before they ask or send | The machine was busy. The manual allows that answer | **The lighter load is weaker,** and v4 was made optional after a run that ran out of time in `verify`. Both runs of 0.9.0 still reached v4. The excuse is narrow and fits the manual. The reader judged these mostly from the author's list |
 | `sim/src/check/pace.rs` | `may_hold` excuses a block without a step. That needs a liar or a fault, a step of over a sixth of a slot, and the least pace since H + 10 | Four failing seeds were 10 to 40 steps ahead of the schedule. A fifth showed a real bug, which is fixed and not excused | **Weaker, and allowed.** Seeds, loads and faults are the same. With such steps this sum is the only bound left, since the other clause credits each block with one more step. No planted bug tests the excuse |
 | `tests/test_health.py` | `test_the_yes_of_a_release_that_gives_no_leave_is_not_passed_on` was deleted, and restored after this reading. It accepts any failure, where it demanded exit code 3 and the version | The advice for nodes of 0.6.0 and earlier is deleted | **Weaker by that advice.** It still demands that a 404 is never a yes |
 | `cli/tests/released/make` | Its loads ignore the problems `budget` and `capacity` | A busy machine's times say nothing about stored data | **Weaker,** but it only makes the data. Every other problem ends it |
