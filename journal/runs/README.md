@@ -12,6 +12,7 @@ What was measured, tried and read, and what that showed.
 | [cost-of-marks-and-schemas.md](cost-of-marks-and-schemas.md) | What marks, steady clocks and schemas cost the main job |
 | [bad-day.md](bad-day.md) | The bad day on 60 machines |
 | [where-the-time-goes.md](where-the-time-goes.md) | Each phase of the bad day beside its limit, and what the machines did meanwhile |
+| [figures-of-0.7.0-and-0.8.0.md](figures-of-0.7.0-and-0.8.0.md) | The performance page before 0.9.0, with 1,000 validators and the projection to 900 GB |
 | [runs-of-0.9.0.md](runs-of-0.9.0.md) | The bad day and the peak on 60 machines, before and after the last fixes of 0.9.0 |
 | [features-beside-0.8.0.md](features-beside-0.8.0.md) | Payments, the offline tools, reads and state sync of 0.9.0 beside 0.8.0 |
 | [cost-of-a-peer.md](cost-of-a-peer.md) | What each peer costs |

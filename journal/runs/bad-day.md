@@ -97,7 +97,7 @@ They ask whether the release holds each row of the target, so they need its 60 v
 Validators now keep their data on the machines' own disks. In the first two runs it was on a loop device over those, under the same caps.
 
 Generating the state took the hosts 43 to 105 s, and one with 72 s was stopped for half of the time. Each run had new accounts. Two machines of the absent region were lost, at the ends of the second and third runs, and were replaced. We do not know why.
-[The performance page](../../docs/reference/performance.md#the-bad-day) has each figure.
+[The performance page](figures-of-0.7.0-and-0.8.0.md#the-bad-day) has each figure.
 
 | Run | Build | Changes | Result |
 |---|---|---|---|

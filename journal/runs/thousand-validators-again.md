@@ -6,7 +6,7 @@ Do 1,000 validators with 1.2 cores each keep the five promises at 1,500 transfer
 One machine cannot answer that: it has neither the cores nor the distance.
 
 **Four promises held, and the budget did not. The validators carried about 1,400 transfers a second, and H to F took 404 s against a goal of 180.**
-[The performance page](../../docs/reference/performance.md#many-validators) has the figures, and [thousand-validators.md](../decisions/thousand-validators.md) the run of 0.2.0.
+[The performance page](figures-of-0.7.0-and-0.8.0.md#many-validators) has the figures, and [thousand-validators.md](../decisions/thousand-validators.md) the run of 0.2.0.
 
 ## What reading the code found
 
