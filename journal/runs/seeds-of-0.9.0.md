@@ -42,3 +42,20 @@ The last 61 ran with every change below, and passed. Only six of those were of `
 | `features` 9803036 | Block H - 1 became final 0.6 s late, since a validator was paused. Block H had been proposed by then, with five steps. A validator that keeps no work before H can stage only once it has committed H - 1, so it waited 211 ms of a budget of 166 | **Open.** Why its report did not hold the cursor is not known |
 
 `disasters` 9500003 had failed on an earlier build, of which no log was left. It passes at c46934bb, which says little, since any change shifts a seed.
+
+## On the release's code
+
+The families took turns, with a tenth of the seeds in `features`. The 3,000 that were wanted did not fit the time.
+
+| Build | Seeds | Finished | Of `features` | Failed |
+|---|---|---|---|---|
+| e5794b03 | From 9900000 | 298 | 25 | 1 |
+| 9745b372, which lacks only the last two fixes for damaged disks | From 9910000 | 631 | 57 | 3 |
+
+None failed on a loss, a fork or a wrong answer. **None of the four is traced.**
+
+| Seed | What the judge says |
+|---|---|
+| `block-times` 9900294 | The migration did not finish in 300 s. The chain went on, and its liar was down |
+| `everything` 9910064 and `features` 9910070 | A validator caught up 1.1 and 0.4 s too late |
+| `everything` 9910086 | No block for 300 s. The operators' recovery was refused, since 4 validators held the last final block and 5 must. One more had that height, and was still syncing |
