@@ -43,7 +43,7 @@ These were new:
 | 9406 | 0.9.0 with its last fix, 9745b372 | To v4 | 237 | 26,621 | 1,663 | Held |
 
 `verify` passed in all but 9402. After that run, the script left out v4 if the machine had been too slow until then.
-The failures were errors of the test. The tester changed it as follows, and no second reader has checked that.
+The failures were errors of the test. The tester changed it as follows, and [a second reader](../changed-tests/for-0.9.0.md) has read its list.
 
 1. `/v1/outcome` gave `unknown` for an expired call, on a node that had fetched its state and lacked some of the 100 blocks before the expiry. The manual now allows that. The checker excuses it only if that node had a new disk and refused such a block as pruned.
 2. Twice in 3,618 questions, a copy under a used payment id was `unknown`. Its `starts` was two blocks ahead of that node, and a record speaks for no envelope before its life. The manual does not say so. The client now waits for that height.

@@ -24,7 +24,7 @@ Both failed before that fix too, once each in about 30 runs of both tests. Their
 
 ## What is open
 
-With all three fixes, `any_saved_work_gives_the_headers_of_none` failed in 2 of about 55 further runs, of 96 new cases each. CI runs it once. To replay them, set `PROPTEST_RNG_SEED` to 406 or 708, and `PROPTEST_MAX_SHRINK_ITERS=0`.
+With all three fixes, `any_saved_work_gives_the_headers_of_none` failed in 2 of 63 further runs, of 96 new cases each. CI runs it once. To replay them, set `PROPTEST_RNG_SEED` to 406 or 708, and `PROPTEST_MAX_SHRINK_ITERS=0`.
 
 In both, the module traps on one account of a fold, and the leader of block H converts under two steps' weight that its stager had counted as staged. Every node agreed on the block.
 My guess is a stretch that [cannot be corrected](../../decisions/saved-staging.md#what-was-built), since a payment has made one of its accounts fail, and that the reach still counts. I did not confirm that, and the test is unchanged.
