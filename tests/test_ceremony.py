@@ -189,6 +189,10 @@ def test_a_network_gets_tls_and_statements_with_no_edit_by_hand(tmp_path):
         eventually("the follower", start(tmp_path / "follower", api))
         call = json.dumps({"open": {"account": "ours"}})
         sent = run_as(bank, "tx", "send", call, "--key=genesis/keys/0.key", "--node", urls[1])
-        assert sent["id"] in json.dumps(run_as(bank, "payment", "--id", sent["id"], "--node", urls[4]))
+        follower, height = f"--node={urls[4]}", sent["height"]
+        eventually("the follower's block", lambda: run_as(operator, "status", follower)["height"] >= height)
+        assert sent["id"] in json.dumps(
+            run_as(bank, "payment", "--id", sent["id"], f"--to={height}", follower)
+        )
         files = Tls(*(tmp_path / bank[name] for name in ["certificate", "key", "authority"]))
         assert Client(urls[:4], chain, tls=files, min_height=sent["height"]).account("ours").value

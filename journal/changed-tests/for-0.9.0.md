@@ -42,6 +42,7 @@ The weaker changes come first. *Unlisted* means that no author's list had it.
 | `tests/test_{rolling,runbook}.py`, `chain/tests/chain/epochs.rs`, `types/src/protocol.rs` | Added assertions. The last two are unlisted | New promises and pins | Stricter |
 | `engine/tests/engine/parallel.rs`, `sim/tests/nodes/registers.rs`, `node/src/blocks/shares.rs`, `consensus/src/roll_call/tests.rs` | A helper is split, or has a new parameter or type | They follow the code | As strict |
 | The tests of the server's limits, the clocks and the witness | Moved | Files were split | As strict. None is missing |
+| `tests/test_ceremony.py` | It waits until the follower has a payment's block, and searches up to that block. The assertion is the same | It failed once, when the follower rightly answered for block 1 and the payment was in block 2 | Added by its author, after this reading |
 
 ## The product's changes
 
