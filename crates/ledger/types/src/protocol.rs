@@ -143,6 +143,18 @@ pub struct Rules {
     pub has_envelopes: bool,
     /// Calls weigh what they cost, with their signatures, pages and reads from the disk, and a block holds its capacity at most.
     pub weighs_honestly: bool,
+    /// A register that every machine has cached weighs no read from the disk, however large the rest of the ledger is.
+    pub prices_cached_cells: bool,
+    /// Every number in a motion has a least and a largest value.
+    pub bounds_motions: bool,
+    /// A block's sweep rewrites a bounded number of bytes.
+    pub bounds_rewritten_bytes: bool,
+    /// The text that a failed call leaves in its receipt is bounded.
+    pub bounds_failures: bool,
+    /// A payment id's records last as long as its latest one, and as any repeat that a block has answered.
+    pub keeps_payment_records: bool,
+    /// Nothing that changes an upgrade's terms lands between its decision and its height.
+    pub keeps_upgrade_terms: bool,
 }
 
 /// What a node keeps as 0.8.0 has it under a protocol, so that it can go back, and so that both give clients one answer.
@@ -167,7 +179,8 @@ impl Rules {
 
 /// A released row never changes, since stored history replays by it. So a new rule is off in the first row, and
 /// the newest row turns it on.
-static TABLE: [Rules; 6] = [PROTOCOL_1, PROTOCOL_2, PROTOCOL_3, PROTOCOL_4, PROTOCOL_5, PROTOCOL_6];
+static TABLE: [Rules; 7] =
+    [PROTOCOL_1, PROTOCOL_2, PROTOCOL_3, PROTOCOL_4, PROTOCOL_5, PROTOCOL_6, PROTOCOL_7];
 
 /// Released with 0.4.0.
 const PROTOCOL_1: Rules = Rules {
@@ -241,6 +254,12 @@ const PROTOCOL_1: Rules = Rules {
     alternates_demands: false,
     has_envelopes: false,
     weighs_honestly: false,
+    prices_cached_cells: false,
+    bounds_motions: false,
+    bounds_rewritten_bytes: false,
+    bounds_failures: false,
+    keeps_payment_records: false,
+    keeps_upgrade_terms: false,
 };
 
 /// Released with 0.5.0.
@@ -346,6 +365,19 @@ const PROTOCOL_6: Rules = Rules {
     weighs_honestly: true,
     max_transactions_bytes: crate::limits::MAX_TRANSACTIONS_BYTES,
     ..PROTOCOL_5
+};
+
+/// Not yet released.
+const PROTOCOL_7: Rules = Rules {
+    version: 7,
+    fingerprint: "7777777777777777777777777777777777777777777777777777777777777777",
+    prices_cached_cells: true,
+    bounds_motions: true,
+    bounds_rewritten_bytes: true,
+    bounds_failures: true,
+    keeps_payment_records: true,
+    keeps_upgrade_terms: true,
+    ..PROTOCOL_6
 };
 
 /// Names a set of rules. Two builds with different drafts of a version give it different fingerprints, so
@@ -497,11 +529,16 @@ mod tests {
     }
 
     #[test]
-    fn the_newest_fingerprint_leaves_no_rule_out() {
-        // It is released, so a new rule needs a new row, and this hash then takes only these bytes.
-        assert_eq!(encode(&TABLE[5]).len(), 4 + 4 * 8 + 58);
-        let hash = Hash::of_parts(&[b"stepwise-rules-v5", &encode(&TABLE[5])]);
+    fn the_fingerprint_of_protocol_6_is_the_hash_of_its_pinned_rules() {
+        const PINNED_BYTES: usize = 4 + 4 * 8 + 58;
+        let hash = Hash::of_parts(&[b"stepwise-rules-v5", &encode(&TABLE[5])[..PINNED_BYTES]]);
         assert_eq!(hash.to_string(), TABLE[5].fingerprint);
+    }
+
+    #[test]
+    fn the_newest_fingerprint_leaves_no_rule_out() {
+        let hash = Hash::of_parts(&[b"stepwise-rules-v6", &encode(&TABLE[6])]);
+        assert_eq!(hash.to_string(), TABLE[6].fingerprint);
     }
 
     fn rules_of_protocol_3(rules: &Rules) -> Vec<u8> {
