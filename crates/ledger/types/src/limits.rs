@@ -74,3 +74,12 @@ pub const PROMISED_EXPIRY: u64 = 50;
 
 /// The sweep pauses itself once more items than this are parked.
 pub const MAX_PARKED: u64 = 1000;
+
+/// The most bytes of stored items that one block's sweep passes, in a ledger whose headers and entries have so many. A node
+/// holds both forms of those until the block is durable, so this is part of the room that a migration needs.
+///
+/// It is a third of a ledger of up to 12 GiB, then 4 GiB, and one part in 32 from 128 GiB on. A small ledger gets 32 MiB.
+pub fn most_rewritten_bytes(ledger_bytes: u64) -> u64 {
+    let of_large_ledger = (ledger_bytes / 32).max(4 << 30);
+    (ledger_bytes / 3).min(of_large_ledger).max(32 << 20)
+}
