@@ -103,14 +103,26 @@ def test_cancellations_reach_their_own_target_and_a_repeat_no_other(net):
     net.run("upgrade", "roster", "--height=+5000", "--add-operator", net.new_key(), ALL)
     for _ in range(2):
         net.run("upgrade", "propose", V2, "--height=9000", ALL)
-        assert net.each("cancel") == [0, 0, 0, 1]
+        assert net.each("cancel") == [1] * 4 and not net.chain()["motions"]
+        assert net.each("cancel", "--change=upgrade") == [0] * 4
+        assert net.each("cancel") == [1] * 4
         chain = net.chain()
         assert not chain["pending"] and not chain["motions"] and not chain["roster_change"]["ending"]
     net.run("upgrade", "propose", V2, "--height=9000", ALL)
     net.run("upgrade", "cancel", "--change=roster", ALL)
     chain = net.chain()
     assert chain["pending"] and chain["roster_change"]["ending"] == "cancelled"
-    net.run("upgrade", "cancel", ALL)
+    net.run("upgrade", "cancel", "--change=upgrade", ALL)
+
+
+def test_a_cancellation_that_names_no_kind_never_takes_a_later_change_for_the_upgrade(net):
+    net.run("upgrade", "propose", V2, "--height=9000", ALL)
+    net.run("upgrade", "roster", "--height=+10000", "--add-operator", net.new_key(), ALL)
+    for kind in ["upgrade", "roster"]:
+        ended = net.upgrade("cancel", ALL)
+        assert (ended.returncode, "--change" in ended.stderr) == (1, True), ended.stdout + ended.stderr
+        assert not net.chain()["roster_change"]["ending"]
+        net.run("upgrade", "cancel", f"--change={kind}", ALL)
 
 
 def test_no_cancellation_is_drafted_that_is_void_already(tmp_path):

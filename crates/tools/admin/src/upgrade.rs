@@ -167,7 +167,7 @@ pub fn confirmation(chain: &Governance) -> Result<Action> {
 fn provisional(chain: &Governance) -> Result<Provisional> {
     let why = match &chain.pending {
         Some(pending) if pending.terms.mode == Mode::Provisional => {
-            "the pending one has not begun, and `stepwise upgrade cancel` withdraws it until it locks in"
+            "the pending one has not begun, and `stepwise upgrade cancel --change upgrade` withdraws it until it locks in"
                 .to_owned()
         }
         _ if chain.migration.is_return => "the chain has returned from the last one".to_owned(),

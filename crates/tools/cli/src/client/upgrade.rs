@@ -90,9 +90,9 @@ pub enum Command {
     Status(Connection),
     /// List the items whose conversion failed
     Parked(Connection),
-    /// Draft a motion to withdraw the latest pending upgrade or change
+    /// Draft a motion to withdraw a pending upgrade or change
     Cancel {
-        /// Withdraw the pending change of this kind: upgrade, protocol, roster, block-time or capacity
+        /// Withdraw the pending change of this kind: upgrade, protocol, roster, block-time or capacity. Needed if several could be meant
         #[arg(long, value_name = "KIND", value_parser = |kind: &str| serde_json::from_value::<ChangeKind>(kind.into()))]
         change: Option<ChangeKind>,
         #[command(flatten)]

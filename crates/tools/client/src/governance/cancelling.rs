@@ -10,6 +10,7 @@ use stepwise_types::{
 /// An authorized change, pending or ended.
 struct Change {
     name: Authorization,
+    height: Height,
     lock_height: Height,
     ending: Option<Ending>,
 }
@@ -24,17 +25,28 @@ impl Change {
         let cancels = |action: &Action| *action == Action::Cancel || *action == Action::Withdraw(self.name);
         chain.decisions.iter().find(|it| it.refusal.is_none() && cancels(&it.motion.action))
     }
+
+    /// Whether it may have been pending at any time since the decision with this number.
+    fn may_outlast(&self, chain: &Governance, number: u64) -> bool {
+        let Some(decision) = chain.decisions.iter().find(|it| it.number == number) else { return true };
+        match self.ending {
+            None => true,
+            Some(Ending::Enacted) => self.height > decision.height,
+            Some(Ending::Lapsed) => self.lock_height >= decision.height,
+            Some(Ending::Cancelled) => self.cancellation(chain).is_some_and(|it| it.number > number),
+        }
+    }
 }
 
 /// The changes that the chain still shows, the latest first.
 fn changes(chain: &Governance) -> Vec<Change> {
     fn scheduled<T>(change: ChangeKind, terms: &Scheduled<T>) -> Change {
         let name = Authorization { change, decision: terms.sequence };
-        Change { name, lock_height: terms.lock_height, ending: terms.ending }
+        Change { name, height: terms.height, lock_height: terms.lock_height, ending: terms.ending }
     }
     let upgrade = |terms: &PendingUpgrade, ending| {
         let name = Authorization { change: ChangeKind::Upgrade, decision: terms.sequence };
-        Change { name, lock_height: terms.lock_height, ending }
+        Change { name, height: terms.terms.height, lock_height: terms.lock_height, ending }
     };
     let all = [
         chain.pending.as_ref().map(|pending| upgrade(pending, None)),
@@ -78,27 +90,41 @@ pub(super) fn is_before_cancellation(chain: &Governance, motion: &Motion) -> boo
     cancelled.and_then(|change| change.cancellation(chain)).is_some_and(|it| it.number >= motion.sequence)
 }
 
-/// Cancels the latest change of this kind, or of any.
+/// A request that names no kind must have had only one meaning ever since its `target` was decided.
+fn check_is_plain(chain: &Governance, all: &[Change], target: &Change) -> Result<(), Failure> {
+    let number = target.name.decision;
+    let other = all.iter().find(|it| it.name != target.name && it.may_outlast(chain, number));
+    let doubt = match other {
+        Some(other) => {
+            let state = match other.ending {
+                None if other.can_be_cancelled(chain) => "is pending too",
+                None => "is locked in",
+                Some(Ending::Cancelled) => "is cancelled already",
+                Some(Ending::Enacted) => "is enacted",
+                Some(Ending::Lapsed) => "has lapsed",
+            };
+            format!("{} {state}", other.name)
+        }
+        None if chain.decisions.iter().any(|it| it.number == number && it.approvals.is_empty()) => {
+            "the chain has scheduled that by itself".to_owned()
+        }
+        None => return Ok(()),
+    };
+    Err(Failure::Declined(format!(
+        "this could cancel {}, but {doubt}, so nothing was signed. Name the kind that you mean with --change",
+        target.name
+    )))
+}
+
+/// Cancels the pending change of this kind, or the only one that can be meant.
 pub(super) fn plan(chain: &Governance, kind: Option<ChangeKind>) -> Result<Plan, Failure> {
     let all = changes(chain);
     let named = Vec::from_iter(all.iter().filter(|it| kind.is_none_or(|kind| it.name.change == kind)));
-    let Some(index) = named.iter().position(|change| change.can_be_cancelled(chain)) else {
+    let Some(target) = named.iter().find(|change| change.can_be_cancelled(chain)) else {
         return too_late(chain, &named);
     };
-    let (target, later) = (named[index], &named[..index]);
-    // An upgrade must stay within reach while a later change waits for its height.
-    let is_plain = |later: &&Change| later.ending.is_none() && target.name.change == ChangeKind::Upgrade;
-    if let Some(later) = later.iter().find(|later| !is_plain(later)) {
-        let state = match later.ending {
-            None => "is locked in",
-            Some(Ending::Cancelled) => "is cancelled already",
-            Some(Ending::Enacted) => "is enacted",
-            Some(Ending::Lapsed) => "has lapsed",
-        };
-        return Err(Failure::Declined(format!(
-            "{} {state}. To cancel {} as well, name its kind with --change",
-            later.name, target.name
-        )));
+    if kind.is_none() {
+        check_is_plain(chain, &all, target)?;
     }
     // A motion without a target withdraws the latest pending change that was authorized before its sequence number.
     let later = all.iter().filter(|it| it.ending.is_none() && it.name.decision > target.name.decision);

@@ -29,7 +29,7 @@ pub enum Wish {
     Again(Action, u64),
     /// This correction, if every call since what its file has seen was held or listed.
     Held(Action, Option<Seen>),
-    /// To withdraw the pending change of this kind, or else the latest.
+    /// To withdraw the pending change of this kind, or else the only one that can be meant.
     Cancel(Option<ChangeKind>),
 }
 
