@@ -71,6 +71,7 @@ struct Shared {
     /// Held for every change.
     archive: Mutex<Option<Snapshots>>,
     snapshot_dir: Option<PathBuf>,
+    snapshot_alarm: Mutex<Option<String>>,
     history_archive: Option<HistoryArchive>,
     current: RwLock<Option<Current>>,
     leases: Mutex<Leases>,
@@ -163,6 +164,7 @@ impl Data {
             history,
             archive: Mutex::new(archive),
             snapshot_dir: options.snapshots,
+            snapshot_alarm: Mutex::default(),
             history_archive: options.history_archive,
             current: RwLock::default(),
             leases: Mutex::default(),

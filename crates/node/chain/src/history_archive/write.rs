@@ -28,9 +28,12 @@ impl Data {
         result
     }
 
-    /// Why the last such step failed, if it did.
+    /// Why the last such step failed, and what the archive's snapshots lack, in whole sentences.
     pub fn archive_failure(&self) -> Option<String> {
-        self.history_archive()?.0.failure.lock().clone()
+        let blocks = self.history_archive()?.0.failure.lock().clone();
+        let blocks =
+            blocks.map(|error| format!("Blocks cannot be archived, and so are not pruned: {error}."));
+        blocks.into_iter().chain(self.snapshot_alarm()).reduce(|first, second| format!("{first} {second}"))
     }
 
     /// Archives every sealed block that the node has now.

@@ -52,8 +52,8 @@ impl Follower {
     }
 
     fn folders(&self) -> Vec<String> {
-        let names =
-            fs::read_dir(&self.snapshots).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+        let folders = fs::read_dir(&self.snapshots).unwrap().flatten().filter(|it| it.path().is_dir());
+        let names = folders.map(|it| it.file_name().into_string().unwrap());
         Vec::from_iter(std::collections::BTreeSet::from_iter(names))
     }
 
@@ -165,6 +165,26 @@ fn a_damaged_base_is_replaced_once_an_upgrade_is_pending_and_a_damaged_state_is_
         assert_eq!(matches!(ended, Some(Err(Error::Damaged(_)))), is_state_damaged);
         assert_eq!(follower.folders(), ["100.damaged-1", "107"][..2 - usize::from(is_state_damaged)]);
     }
+}
+
+#[test]
+fn a_snapshot_that_cannot_be_made_is_an_alarm_until_an_earlier_one_is_supplied() {
+    let (follower, other) = (Follower::at(100), Follower::at(50));
+    damage_snapshot(&follower.snapshots.path().join("100"));
+    damage(&follower.machine);
+    settle(&follower.repair());
+    let data = follower.open();
+    settle(&data);
+    assert!(data.archive_failure().unwrap().contains(&format!("snapshot of height {}", H - 1)));
+
+    fs::rename(other.snapshots.path().join("50"), follower.snapshots.path().join("50")).unwrap();
+    follower.assert_archived(&data);
+    assert_eq!(data.archive_failure(), None);
+
+    // One that was made may be moved away.
+    fs::remove_dir_all(follower.snapshots.path().join((H - 1).to_string())).unwrap();
+    settle(&data);
+    assert_eq!((data.archive_failure(), follower.folders().contains(&(H - 1).to_string())), (None, false));
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! Keeping a base, and making the state before a migration from it. All of this runs beside the node's commits.
 
-use super::{folder, header_of, heights, make_room_for, set_aside};
+use super::{folder, header_of, heights, make_room_for, owed, set_aside};
 use crate::{Data, Error, HistoryArchive, Result, Snapshot, disks::committed_state, snapshot::Writer};
 use std::{fs, path::Path};
+use stepwise_engine::State;
 use stepwise_state::{Disk, OsDisk, Store};
 use stepwise_types::{Height, encode};
 
@@ -13,34 +14,84 @@ const UNFINISHED: &str = "unfinished";
 const CHECKPOINT_BLOCKS: Height = 64;
 
 impl Data {
-    /// Makes the snapshot before the latest migration if the archive lacks it, and then a base if there is none. It may take
+    /// Makes each snapshot before a migration that the archive lacks, and then a base if there is none. It may take
     /// hours. An [`Error::Damaged`] may be of the node's own state.
     pub fn archive_snapshots(&self) -> Result<()> {
+        self.add_snapshots()
+            .inspect_err(|error| self.raise_alarm(format!("A snapshot cannot be made: {error}.")))
+    }
+
+    /// What the archive's snapshots lack, in whole sentences.
+    pub(crate) fn snapshot_alarm(&self) -> Option<String> {
+        self.0.snapshot_alarm.lock().clone()
+    }
+
+    fn raise_alarm(&self, words: String) {
+        if self.0.snapshot_alarm.lock().replace(words.clone()).as_ref() != Some(&words) {
+            tracing::error!("{words}");
+        }
+    }
+
+    fn add_snapshots(&self) -> Result<()> {
         let Some((dir, archive)) = self.0.snapshot_dir.as_deref().zip(self.history_archive()) else {
             return Ok(());
         };
         let Ok(present) = self.current() else { return Ok(()) };
+        let (height, latest) = (present.state.height(), before_migration(&present.state));
+        // It would keep the files of an old state.
+        let store = { present }.store;
+        let from = owed::from(dir, height)?;
         // It is not known yet which of the blocks before the node's own the archive has.
         if self.0.history.first() > Some(self.0.history.kept_from()) {
             return Ok(());
         }
-        let (height, migration) = (present.state.height(), present.state.system().migration.as_ref());
-        let before = migration.map(|it| it.enacted_at - 1);
-        // It would keep the files of an old state.
-        let store = { present }.store;
+        let mut lost = None;
         // A commit is about to finish the copy of a state that has no seal yet.
-        if let Some(before) = before.filter(|_| self.sealed().map(|it| it.header.height) >= before) {
-            while let Some(base) = self.base_for(dir, archive, before)?.filter(|base| *base < before) {
-                if let Some(base) = self.open_checked(dir, base)? {
-                    self.replay_from(dir, &base, before)?;
-                    break;
-                }
+        if let Some(latest) =
+            latest.filter(|it| *it >= from && self.sealed().map(|it| it.header.height) >= Some(*it))
+        {
+            lost = self.add_owed(dir, archive, from, latest)?;
+            if lost.is_none() {
+                owed::note(dir, latest + 1)?;
             }
         }
-        match self.base_for(dir, archive, height)? {
-            Some(_) => Ok(()),
-            None => self.copy_present(dir, &store),
+        if let Some(lost) = lost {
+            self.raise_alarm(format!(
+                "An audit of the upgrade at height {} needs the snapshot of height {lost}, and no sound snapshot leads to \
+                 it. Copy that or an earlier one into {}, in a folder that is named after its height.",
+                lost + 1,
+                dir.display()
+            ));
         }
+        if self.base_for(dir, archive, height)?.is_none() {
+            self.copy_present(dir, &store)?;
+        }
+        self.0.snapshot_alarm.lock().take_if(|_| lost.is_none());
+        Ok(())
+    }
+
+    /// Makes the snapshots that are owed, from the `latest` back. A state names only the migration before it, so this
+    /// ends at the first that cannot be made, and gives its height.
+    fn add_owed(
+        &self,
+        dir: &Path,
+        archive: &HistoryArchive,
+        from: Height,
+        latest: Height,
+    ) -> Result<Option<Height>> {
+        let mut wanted = Some(latest);
+        while let Some(height) = wanted.filter(|it| *it >= from) {
+            let Some(base) = self.base_for(dir, archive, height)? else { return Ok(Some(height)) };
+            if base < height {
+                self.raise_alarm(format!("The snapshot of height {height} is missing, and is being made."));
+                self.open_checked(dir, base)?.map_or(Ok(()), |base| self.replay_from(dir, &base, height))?;
+            } else if let Some(kept) =
+                unless_damaged(dir, height, Snapshot::open(folder(dir, height), self.runtimes()))?
+            {
+                wanted = before_migration(kept.state());
+            }
+        }
+        Ok(None)
     }
 
     /// Reads all of the base, and sets it aside if it is damaged.
@@ -73,13 +124,7 @@ impl Data {
 
     fn open_checked(&self, dir: &Path, height: Height) -> Result<Option<Snapshot>> {
         let opened = Snapshot::open(folder(dir, height), self.runtimes());
-        match opened.and_then(|snapshot| snapshot.check(&|_| {}).map(|()| snapshot)) {
-            Err(Error::Damaged(reason)) => {
-                tracing::error!(height, "a snapshot of the archive is damaged, and is set aside: {reason}");
-                set_aside(dir, height, "damaged").map(|()| None)
-            }
-            opened => opened.map(Some),
-        }
+        unless_damaged(dir, height, opened.and_then(|snapshot| snapshot.check(&|_| {}).map(|()| snapshot)))
     }
 
     /// Adds a snapshot of the node's own state.
@@ -111,6 +156,22 @@ impl Data {
             let source = |height| if height <= start { base.history() } else { &history };
             copy.finish_copy(&state, history.sealed_from(height)?, source, &self.epochs())
         })
+    }
+}
+
+/// The last height before the state's latest migration.
+fn before_migration(state: &State) -> Option<Height> {
+    state.system().migration.as_ref().map(|it| it.enacted_at - 1)
+}
+
+/// Sets a damaged snapshot aside. If an audit needs it, it is owed again.
+fn unless_damaged(dir: &Path, height: Height, opened: Result<Snapshot>) -> Result<Option<Snapshot>> {
+    match opened {
+        Err(Error::Damaged(reason)) => {
+            tracing::error!(height, "a snapshot of the archive is damaged, and is set aside: {reason}");
+            owed::reopen(dir, height).and_then(|()| set_aside(dir, height, "damaged")).map(|()| None)
+        }
+        opened => opened.map(Some),
     }
 }
 

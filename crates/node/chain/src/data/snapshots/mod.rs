@@ -5,6 +5,7 @@
 
 mod base;
 mod legacy;
+mod owed;
 
 use super::Current;
 use crate::{

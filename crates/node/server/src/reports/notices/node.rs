@@ -40,10 +40,10 @@ pub fn upkeep(certificates: &[Trouble], archive: Option<String>) -> impl Iterato
         };
         kind.because(format!("The TLS file {text}.")).then("Replace the file. The node needs no restart.")
     });
-    certificates.chain(archive.map(|error| {
-        Kind::ArchiveFailing
-            .because(format!("Blocks cannot be archived, and so are not pruned: {error}."))
-            .then("Mend the archive before this node's disk is full. The node keeps trying.")
+    certificates.chain(archive.map(|failure| {
+        Kind::ArchiveFailing.because(failure).then(
+            "Mend the archive before this node's disk is full, or an audit needs it. The node keeps trying.",
+        )
     }))
 }
 
