@@ -9,6 +9,19 @@ use stepwise_types::{
 pub(crate) const OVER_PROXY_LIMIT: &str =
     "it said 413, so a proxy there must allow larger requests (in nginx, by client_max_body_size)";
 
+/// A field or a variant that this release does not know is most likely a later one's.
+fn release_hint(reason: &str) -> String {
+    let is_unknown =
+        ["unknown field", "unknown variant", "Unexpected variant"].iter().any(|words| reason.contains(words));
+    let own = env!("CARGO_PKG_VERSION");
+    match is_unknown {
+        true => {
+            format!(". This is stepwise {own}, and the node may run a later release. Install that one here")
+        }
+        false => String::new(),
+    }
+}
+
 /// Why a request gave no answer.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -24,7 +37,7 @@ pub enum Error {
         reason: String,
     },
     /// The answer is not one that a node gives.
-    #[error("{url} does not answer like a Stepwise node: {reason}")]
+    #[error("{url} does not answer like a Stepwise node: {reason}{}", release_hint(reason))]
     Unexpected {
         /// The node.
         url: String,
@@ -98,5 +111,22 @@ impl Error {
     /// Whether the node refused for this cause.
     pub fn is(&self, cause: Cause) -> bool {
         self.problem().is_some_and(|problem| problem.is(cause))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use stepwise_types::governance::{Action, Ceiling};
+
+    #[test]
+    fn an_answer_of_a_later_release_names_this_one() {
+        let names_release = |error: serde_json::Error| {
+            let error = Error::Unexpected { url: String::new(), reason: error.to_string() };
+            error.to_string().contains(concat!("stepwise ", env!("CARGO_PKG_VERSION")))
+        };
+        assert!(names_release(serde_json::from_str::<Action>(r#""later""#).unwrap_err()));
+        assert!(names_release(serde_json::from_str::<Ceiling>(r#"{"later": 1}"#).unwrap_err()));
+        assert!(!names_release(serde_json::from_str::<Action>("<html>").unwrap_err()));
     }
 }
