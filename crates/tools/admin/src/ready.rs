@@ -98,7 +98,7 @@ impl Expected {
                 &Vec::from_iter(blocks.iter().filter_map(|block| block.work)),
                 params.budget_ms,
             ));
-            checks.push(self.notice(&chain, params.block_time()));
+            checks.push(self.notice(&chain));
             checks.extend(chain.pending.as_ref().and_then(|pending| trial(pending, &node)));
             let now = chain.rules.capacity.unwrap_or(capacity_of(chain.block_weight, params.block_time_ms));
             let coming = chain.rules.capacity_change.as_ref().filter(|change| change.ending.is_none());
@@ -112,7 +112,7 @@ impl Expected {
         Ok(node.condition)
     }
 
-    fn notice(&self, chain: &Governance, block_time: Duration) -> Check {
+    fn notice(&self, chain: &Governance) -> Check {
         let Some(PendingUpgrade { terms, sequence, ready, needed, validators, .. }) = &chain.pending else {
             return check(
                 "upgrade",
@@ -122,13 +122,12 @@ impl Expected {
         };
         let matches = self.code_hash.is_none_or(|hash| hash == terms.code_hash)
             && self.height.is_none_or(|height| height == terms.height);
-        let blocks = u32::try_from(terms.height.saturating_sub(chain.height)).unwrap_or(u32::MAX);
         let detail = format!(
             "{}{} at height {}, in about {}, by motion {sequence}; {ready} of {} validators are ready, and {needed} must be",
             if matches { "" } else { "not as in your notice: the chain has " },
             terms.code_hash,
             terms.height,
-            HumanDuration(block_time.saturating_mul(blocks)),
+            HumanDuration(Duration::from_millis(chain.timetable().ms_until(terms.height))),
             validators.len(),
         );
         check("upgrade", matches, detail)

@@ -85,6 +85,14 @@ impl Governance {
         }
     }
 
+    /// The height of the last pending change of protocol or block time that comes no later than an upgrade at `height`.
+    pub fn change_of_terms_by(&self, height: Height) -> Option<Height> {
+        let protocol = self.rules.protocol_change.as_ref().filter(|it| it.ending.is_none());
+        let block_time = self.rules.block_time_change.as_ref().filter(|it| it.ending.is_none());
+        let heights = protocol.map(|it| it.height).into_iter().chain(block_time.map(|it| it.height));
+        heights.filter(|it| *it <= height).max()
+    }
+
     /// The last height at which a motion can be decided with effect.
     pub fn last_height_for(&self, Motion { action, expires, .. }: &Motion) -> Height {
         action

@@ -1,22 +1,16 @@
-//! The folder of one upgrade: its snapshots and reports, and how far it has come.
+//! The folder of one upgrade. Nothing in it is replaced before its successor is whole.
 
-use super::Outcome;
+use super::Progress;
 use crate::files::read_json;
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
+use serde_json::Value;
 use std::{
-    collections::BTreeMap,
-    fmt,
-    fs::{self, File},
+    fs::{self, DirEntry, File},
     io::{self, Write},
     path::{Path, PathBuf},
-    time::SystemTime,
 };
-use stepwise_types::{
-    Hash, Height,
-    api::Governance,
-    governance::{Ceiling, Decision},
-};
+use stepwise_client::files::contents;
 
 const PROGRESS: &str = "progress.json";
 const LOCK: &str = "lock";
@@ -24,225 +18,14 @@ const LOCK: &str = "lock";
 /// Holds whatever is not whole yet, so each run starts it empty.
 const SCRATCH: &str = "scratch";
 
-/// The steps, in order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-#[allow(missing_docs, reason = "each has its words below")]
-pub enum Step {
-    Snapshot,
-    Check,
-    Rehearsal,
-    Draft,
-    Signatures,
-    Upload,
-    Readiness,
-    Backup,
-    Watch,
-    Audit,
-}
+/// Starts the name of a file in that folder while it is written.
+const UNFINISHED: &str = ".tmp";
 
-impl Step {
-    const ALL: [(Self, &str); 10] = [
-        (Self::Snapshot, "save the state"),
-        (Self::Check, "check the module"),
-        (Self::Rehearsal, "rehearse"),
-        (Self::Draft, "draft the motion"),
-        (Self::Signatures, "collect signatures"),
-        (Self::Upload, "upload the module"),
-        (Self::Readiness, "go or no-go"),
-        (Self::Backup, "back up"),
-        (Self::Watch, "watch the upgrade"),
-        (Self::Audit, "audit"),
-    ];
-}
+/// Ends the name of a folder between the two renamings that replace it.
+const REPLACED: &str = ".replaced";
 
-impl fmt::Display for Step {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "step {} of {}, {}", *self as usize + 1, Self::ALL.len(), Self::ALL[*self as usize].1)
-    }
-}
-
-/// How a step ended.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Ending {
-    /// By this machine's clock.
-    pub time: String,
-    /// What came of it.
-    pub result: String,
-    /// The module that the step was done for.
-    pub module: Option<Hash>,
-}
-
-impl Ending {
-    fn now(result: String, aim: &Aim) -> Self {
-        let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
-        Self { time, result, module: Some(aim.code_hash) }
-    }
-}
-
-/// The motion that the operators sign.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Drafted {
-    /// Its hash.
-    pub motion: Hash,
-    /// The first block of the new code.
-    pub height: Height,
-}
-
-/// What a command line asks for.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Aim {
-    /// The new module.
-    pub code_hash: Hash,
-    /// Whether it keeps a way back.
-    pub provisional: bool,
-    /// The bound on its sweep.
-    pub ceiling: Ceiling,
-    /// The option that chooses its height, if one is given.
-    pub when: Option<String>,
-    /// The options that only the rehearsal takes.
-    pub rehearsed_with: String,
-}
-
-/// The code that a chain runs. A return, a repair and any other upgrade change this.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Running {
-    /// The module.
-    pub code_hash: Hash,
-    /// The first block of the latest migration.
-    pub migration_height: Option<Height>,
-}
-
-impl Running {
-    /// As this view shows it.
-    pub fn on(chain: &Governance) -> Self {
-        Self { code_hash: chain.code_hash, migration_height: chain.migration.enactment_height }
-    }
-}
-
-/// How far an upgrade has come. Once it is over, this is its report.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Progress {
-    /// The chain.
-    pub chain_id: Option<Hash>,
-    /// What the finished steps were done for.
-    #[serde(flatten)]
-    pub aim: Aim,
-    /// What the chain ran at the first step.
-    pub before: Option<Running>,
-    /// What it ran when the audit began.
-    pub audited: Option<Running>,
-    /// What it found.
-    pub outcome: Option<Outcome>,
-    /// The blocks that passed while the backup was made.
-    pub backup_blocks: u64,
-    /// The kinds of difference that the person who ran the command accepted.
-    pub accepted: Vec<String>,
-    /// The ready validators that they demanded.
-    pub at_least: Option<usize>,
-    /// The motion.
-    pub drafted: Option<Drafted>,
-    /// Its decision, with the operators' signatures.
-    pub decision: Option<Decision>,
-    /// The steps that are done.
-    pub steps: BTreeMap<Step, Ending>,
-    /// Each time that a step stopped the command.
-    pub stops: Vec<(Step, Ending)>,
-}
-
-impl Progress {
-    /// The first step that is not done.
-    pub fn next(&self) -> Option<Step> {
-        Step::ALL.into_iter().map(|(step, _)| step).find(|step| !self.steps.contains_key(step))
-    }
-
-    /// Notes that a step is done.
-    pub fn finish(&mut self, step: Step, result: String) {
-        self.steps.insert(step, Ending::now(result, &self.aim));
-    }
-
-    /// Notes that it has stopped the command.
-    pub fn stop(&mut self, step: Step, cause: String) {
-        self.stops.push((step, Ending::now(cause, &self.aim)));
-    }
-
-    /// Has this step and the later ones done again.
-    pub fn go_back_to(&mut self, step: Step) {
-        self.steps.retain(|done, _| *done < step);
-    }
-
-    /// Has all steps done again, on a new snapshot. No motion may be open.
-    pub fn start_over(&mut self) {
-        self.go_back_to(Step::Snapshot);
-        (self.drafted, self.decision, self.before, self.audited, self.outcome) = Default::default();
-    }
-
-    /// The term of the folder's motion that `aim` contradicts. An option that is left out contradicts none.
-    pub fn conflict(&self, aim: &Aim) -> Option<String> {
-        let (height, own) = (self.drafted?.height, &self.aim);
-        let is_its_height =
-            |when: &String| Some(when) == own.when.as_ref() || *when == format!("--height {height}");
-        let term = if aim.code_hash != own.code_hash {
-            "another module".to_owned()
-        } else if aim.provisional && !own.provisional {
-            "--provisional".to_owned()
-        } else if aim.ceiling != own.ceiling && aim.ceiling != Ceiling::default() {
-            "another ceiling".to_owned()
-        } else {
-            aim.when.clone().filter(|when| !is_its_height(when))?
-        };
-        let mode = if own.provisional { "provisional" } else { "final" };
-        Some(format!(
-            "this folder's motion is for a {mode} upgrade to module {} at height {height}, so it cannot take {term}",
-            own.code_hash
-        ))
-    }
-
-    /// Until there is a motion, the command line holds, and whatever was done for another is done again.
-    pub fn aim_at(&mut self, aim: Aim) {
-        if self.drafted.is_some() {
-            return;
-        }
-        if aim.code_hash != self.aim.code_hash {
-            self.accepted.clear();
-            self.start_over();
-        } else if (Aim { when: self.aim.when.clone(), ..aim.clone() }) != self.aim {
-            self.go_back_to(Step::Rehearsal);
-        }
-        self.aim = aim;
-    }
-}
-
-impl fmt::Display for Progress {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let own = self.aim.code_hash;
-        let module_of = |(_, ending): &(Step, Ending)| ending.module.unwrap_or(own);
-        let stopped = |(step, Ending { time, result, .. }): &(Step, Ending)| {
-            format!("{time}  {:<18}  STOPPED: {result}", Step::ALL[*step as usize].1)
-        };
-        self.chain_id.iter().try_for_each(|chain| writeln!(f, "chain   {chain}"))?;
-        for stops in self.stops.chunk_by(|a, b| module_of(a) == module_of(b)) {
-            if module_of(&stops[0]) != own {
-                writeln!(f, "earlier module, given up  {}", module_of(&stops[0]))?;
-                stops.iter().try_for_each(|stop| writeln!(f, "{}", stopped(stop)))?;
-            }
-        }
-        writeln!(f, "module  {own}")?;
-        self.drafted.iter().try_for_each(|it| writeln!(f, "motion  {}", it.motion))?;
-        self.accepted.iter().try_for_each(|kind| writeln!(f, "accepted  {kind}"))?;
-        for (step, name) in Step::ALL {
-            for stop in self.stops.iter().filter(|stop| stop.0 == step && module_of(stop) == own) {
-                writeln!(f, "{}", stopped(stop))?;
-            }
-            if let Some(Ending { time, result, .. }) = self.steps.get(&step) {
-                writeln!(f, "{time}  {name:<18}  {result}")?;
-            }
-        }
-        Ok(())
-    }
-}
+/// Every release has written these fields of the progress, so they tell it from another program's file.
+const OWN_FIELDS: [&str; 4] = ["code_hash", "drafted", "steps", "stops"];
 
 /// A folder that only this process works in.
 pub struct Folder {
@@ -257,17 +40,18 @@ impl Folder {
     pub fn open(dir: &Path) -> Result<Self> {
         let failed = || format!("cannot use {}", dir.display());
         fs::create_dir_all(dir).with_context(failed)?;
-        let is_used = dir.join(PROGRESS).exists();
-        let mut names =
-            stepwise_client::files::contents(dir).with_context(failed)?.into_iter().map(|it| it.file_name());
-        ensure!(
-            is_used || names.all(|it| it == LOCK || it == SCRATCH && dir.join(LOCK).exists()),
-            "{} holds other files; give each upgrade a new or empty folder",
-            dir.display()
-        );
+        let is_used = || dir.join(PROGRESS).exists();
+        let is_own = match is_used() {
+            true => {
+                let found: Value = read_json(&dir.join(PROGRESS), "an upgrade's progress")?;
+                OWN_FIELDS.iter().all(|field| found.get(field).is_some())
+            }
+            false => contents(dir).with_context(failed)?.iter().all(|it| is_left_by_first_start(dir, it)),
+        };
+        ensure!(is_own, "{} holds other files; give each upgrade a new or empty folder", dir.display());
         let lock = File::create(dir.join(LOCK)).with_context(failed)?;
         lock.try_lock().with_context(|| format!("another `upgrade run` is at work in {}", dir.display()))?;
-        let progress = if is_used {
+        let progress = if is_used() {
             read_json(&dir.join(PROGRESS), "an upgrade's progress")?
         } else {
             Progress::default()
@@ -275,7 +59,26 @@ impl Folder {
         let folder = Self { dir: dir.to_owned(), _lock: lock, progress };
         unless_absent(fs::remove_dir_all(folder.scratch())).with_context(failed)?;
         fs::create_dir(folder.scratch()).with_context(failed)?;
+        folder.end_replacements().with_context(failed)?;
         folder.save().map(|()| folder)
+    }
+
+    /// Keeps the new folder of each replacement that has come so far, and otherwise the old one.
+    fn end_replacements(&self) -> Result<()> {
+        for entry in contents(&self.dir)? {
+            let old = entry.file_name().to_string_lossy().into_owned();
+            match old.strip_suffix(REPLACED) {
+                Some(name) if self.path(name).exists() => self.remove(&old)?,
+                Some(name) => self.rename(&old, name)?,
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path(from), self.path(to))?;
+        File::open(&self.dir)?.sync_all()
     }
 
     /// A file or a folder in it.
@@ -301,7 +104,7 @@ impl Folder {
     /// Replaces a file, whole and durably.
     pub fn write(&self, name: &str, bytes: &[u8]) -> Result<()> {
         let write = || {
-            let mut file = tempfile::NamedTempFile::new_in(self.scratch())?;
+            let mut file = tempfile::NamedTempFile::with_prefix_in(UNFINISHED, self.scratch())?;
             file.write_all(bytes)?;
             file.as_file().sync_all()?;
             file.persist(self.path(name))?;
@@ -312,9 +115,9 @@ impl Folder {
 
     /// Puts one folder in it in the place of another.
     pub fn replace(&self, name: &str, new: &str) -> Result<()> {
-        self.remove(name)?;
-        let renamed =
-            fs::rename(self.path(new), self.path(name)).and_then(|()| File::open(&self.dir)?.sync_all());
+        let old = format!("{name}{REPLACED}");
+        let renamed = unless_absent(self.rename(name, &old)).and_then(|()| self.rename(new, name));
+        self.end_replacements()?;
         renamed.with_context(|| format!("cannot write {}", self.path(name).display()))
     }
 
@@ -322,11 +125,20 @@ impl Folder {
     pub fn remove(&self, name: &str) -> Result<()> {
         // A kill must not leave half of it under its name.
         let removed = tempfile::tempdir_in(self.scratch()).and_then(|bin| {
-            fs::rename(self.path(name), bin.path().join(name))?;
+            fs::rename(self.path(name), bin.path().join(name.trim_end_matches(REPLACED)))?;
             bin.close()
         });
         unless_absent(removed).with_context(|| format!("cannot remove {}", self.path(name).display()))
     }
+}
+
+/// Whether a run that was killed before it wrote any progress can have left this.
+fn is_left_by_first_start(dir: &Path, entry: &DirEntry) -> bool {
+    let is_unfinished = |file: &DirEntry| file.file_name().to_string_lossy().starts_with(UNFINISHED);
+    let has_lock = fs::metadata(dir.join(LOCK)).is_ok_and(|it| it.is_file() && it.len() == 0);
+    let is_scratch = entry.file_name() == SCRATCH
+        && contents(&entry.path()).is_ok_and(|files| files.iter().all(is_unfinished));
+    has_lock && (entry.file_name() == LOCK || is_scratch)
 }
 
 fn unless_absent(result: io::Result<()>) -> io::Result<()> {
@@ -336,49 +148,7 @@ fn unless_absent(result: io::Result<()>) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn another_module_is_checked_afresh_until_there_is_a_motion() {
-        let (mut progress, [first, second]) = (Progress::default(), [b"1", b"2"].map(|it| Hash::of(it)));
-        let aim = |code_hash, provisional| Aim { code_hash, provisional, ..Aim::default() };
-        let at = |when: &str| Aim { when: Some(when.to_owned()), ..aim(second, false) };
-        let slow = Aim { ceiling: Ceiling { items: Some(5), steps: None }, ..aim(second, false) };
-        for (aim, next) in [
-            (aim(first, false), Step::Snapshot),
-            (aim(first, false), Step::Draft),
-            (aim(first, true), Step::Rehearsal),
-            (aim(first, false), Step::Rehearsal),
-            (slow.clone(), Step::Snapshot),
-            (Aim { rehearsed_with: "more".to_owned(), ..slow.clone() }, Step::Rehearsal),
-            (aim(second, false), Step::Rehearsal),
-            (at("--height +5"), Step::Draft),
-        ] {
-            for step in [Step::Snapshot, Step::Check, Step::Rehearsal] {
-                progress.finish(step, String::new());
-            }
-            assert_eq!(progress.conflict(&aim), None);
-            progress.aim_at(aim);
-            assert_eq!(progress.next(), Some(next));
-        }
-        progress.drafted = Some(Drafted { motion: first, height: 9 });
-        let conflicts = |aim: Aim| progress.conflict(&aim).is_some();
-        assert!([aim(first, false), aim(second, true), slow, at("--height 10")].into_iter().all(conflicts));
-        assert!(![aim(second, false), at("--height +5"), at("--height 9")].into_iter().any(conflicts));
-    }
-
-    #[test]
-    fn each_stop_is_reported_once_under_its_own_module() {
-        let (mut progress, [faulty, mended]) = (Progress::default(), [b"1", b"2"].map(|it| Hash::of(it)));
-        for (code_hash, step) in [(faulty, Step::Rehearsal), (mended, Step::Check)] {
-            progress.aim_at(Aim { code_hash, ..Aim::default() });
-            progress.stop(step, format!("cause {code_hash}"));
-        }
-        let report = progress.to_string();
-        assert_eq!(report.lines().count(), 4, "{report}");
-        for (line, hash) in report.lines().zip([faulty, faulty, mended, mended]) {
-            assert!(line.ends_with(&hash.to_string()), "{report}");
-        }
-    }
+    use crate::runbook::Step;
 
     #[test]
     fn a_folder_has_one_user_and_no_other_files() {
@@ -390,5 +160,36 @@ mod tests {
         folder.save().unwrap();
         drop(folder);
         assert_eq!(Folder::open(&own).unwrap().progress.next(), Some(Step::Check));
+    }
+
+    #[test]
+    fn another_programs_folder_is_left_as_it_is() {
+        for files in [[PROGRESS, "backup/ledger"], [LOCK, "scratch/notes"]] {
+            let dir = tempfile::tempdir().unwrap();
+            for path in files.map(|name| dir.path().join(name)) {
+                fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, "{}")).unwrap();
+            }
+            assert!(Folder::open(dir.path()).err().unwrap().to_string().contains("other files"));
+            assert_eq!(files.map(|name| fs::read(dir.path().join(name)).unwrap()), [b"{}"; 2]);
+        }
+    }
+
+    #[test]
+    fn a_kill_in_a_replacement_leaves_the_old_folder_or_the_new() {
+        for (renamings, kept) in ["old", "old", "new"].into_iter().enumerate() {
+            let dir = tempfile::tempdir().unwrap();
+            let folder = Folder::open(dir.path()).unwrap();
+            for path in ["backup/old", "fetched/new"] {
+                fs::create_dir_all(folder.path(path)).unwrap();
+            }
+            for (from, to) in [("backup", "backup.replaced"), ("fetched", "backup")].iter().take(renamings) {
+                folder.rename(from, to).unwrap();
+            }
+            drop(folder);
+            let folder = Folder::open(dir.path()).unwrap();
+            assert!(folder.path("backup").join(kept).exists() && !folder.path("backup.replaced").exists());
+            assert!(folder.replace("backup", "absent").is_err());
+            assert!(folder.path("backup").join(kept).exists());
+        }
     }
 }

@@ -5,10 +5,7 @@ use std::{
     str::FromStr,
     time::{Duration, SystemTime},
 };
-use stepwise_types::{
-    Height,
-    api::{Governance, UpgradeKind},
-};
+use stepwise_types::{Height, api::Governance};
 
 const DAY_SECONDS: u64 = 24 * 60 * 60;
 
@@ -68,14 +65,9 @@ fn unix_seconds(time: SystemTime) -> u64 {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
 }
 
-/// The blocks that take at least `time`.
-pub fn blocks_until(time: Duration, chain: &Governance) -> u64 {
-    u64::try_from(time.as_millis().div_ceil(chain.block_time_ms.max(1).into())).unwrap_or(u64::MAX)
-}
-
-/// The nearest height that leaves `signing` blocks for the signatures, and then the notice, a complete trial and the staging.
-pub fn first_height(chain: &Governance, signing: u64, kind: UpgradeKind) -> Height {
-    [signing, chain.notice_to_stage(kind), BUSY_BLOCKS, blocks_until(COMPILING, chain)]
+/// The nearest height that leaves `signing` blocks for the signatures, and then this `notice`.
+pub fn first_height(chain: &Governance, signing: u64, notice: u64) -> Height {
+    [signing, notice, BUSY_BLOCKS, chain.timetable().blocks_in(COMPILING)]
         .into_iter()
         .fold(chain.height, u64::saturating_add)
 }

@@ -1,11 +1,10 @@
 //! Whether an authorized upgrade may go on, by one view of the chain.
 
-use super::Running;
-use stepwise_client::governance::nothing_pending;
+use super::Progress;
 use stepwise_types::{
     Phase,
     api::{Ending, Governance, PendingUpgrade, Signal, Stage},
-    governance::{Action, Decision, Mode, Upgrade},
+    governance::{Action, Authorization, ChangeKind, Decision, Mode, Upgrade},
 };
 
 /// What a view says of a step. Each text is for a person.
@@ -21,64 +20,111 @@ pub enum Outlook {
     Over(String),
 }
 
-/// A decided upgrade, and what the chain ran before it.
-type Motion<'a> = (&'a Decision, Running);
+/// What the person who runs the command demands beyond a ready quorum.
+#[derive(Clone, Copy, Default)]
+pub struct Demands {
+    at_least: Option<usize>,
+    block_time_ms: Option<u64>,
+}
+
+impl Demands {
+    /// Those of this folder.
+    pub fn of(progress: &Progress) -> Self {
+        Self { at_least: progress.at_least, block_time_ms: progress.drafted.and_then(|it| it.timed_at_ms) }
+    }
+
+    /// Says so if the motion's height no longer stands for the time that was asked for.
+    pub fn mistiming(self, chain: &Governance) -> Option<String> {
+        let (then, now) = (self.block_time_ms?, chain.block_time_ms);
+        (then != now).then(|| {
+            format!("The block time has changed from {then} to {now} ms, so the motion's height misses the time of --at.")
+        })
+    }
+}
 
 /// What has become of the upgrade that `decision` authorized.
 enum Fate<'a> {
     Pending(&'a PendingUpgrade),
-    /// Its height has come, and the chain runs other code than before. The audit shows whose.
-    Enacted(Upgrade),
+    /// Its height has come, and the chain does not show that it ended before. The audit shows whether it ran.
+    Due(Upgrade),
     Ended(Outlook),
 }
 
-fn fate<'a>(chain: &'a Governance, (decision, before): Motion) -> Fate<'a> {
+fn fate<'a>(chain: &'a Governance, decision: &Decision) -> Fate<'a> {
     let Action::Upgrade(terms) = decision.motion.action else {
         return Fate::Ended(Outlook::Stop("the folder's motion is no upgrade".to_owned()));
     };
-    // The chain keeps only the latest ending.
-    let has_run = match chain.ended.as_ref() {
-        Some(ended) if ended.upgrade.sequence == decision.number => ended.ending == Ending::Enacted,
-        other => {
-            chain.height >= terms.height
-                && (Running::on(chain) != before || other.is_some_and(|it| it.ending == Ending::Enacted))
-        }
-    };
-    match chain.pending.as_ref().filter(|it| it.sequence == decision.number) {
-        Some(pending) => Fate::Pending(pending),
-        None if chain.height < decision.height => Fate::Ended(Outlook::Wait("the node is behind".to_owned())),
-        None if has_run => Fate::Enacted(terms),
-        None if chain.pending.is_none() => Fate::Ended(Outlook::Over(nothing_pending(chain))),
-        None => Fate::Ended(Outlook::Over("this upgrade has ended, and another is pending".to_owned())),
+    if let Some(pending) = chain.pending.as_ref().filter(|it| it.sequence == decision.number) {
+        return Fate::Pending(pending);
     }
+    let withdrawal =
+        Action::Withdraw(Authorization { change: ChangeKind::Upgrade, decision: decision.number });
+    let is_withdrawn =
+        chain.decisions.iter().any(|it| it.motion.action == withdrawal && it.refusal.is_none());
+    // The chain keeps only the latest ending.
+    Fate::Ended(match chain.ended.as_ref().filter(|it| it.upgrade.sequence == decision.number) {
+        _ if chain.height < decision.height => Outlook::Wait("the node is behind".to_owned()),
+        Some(ended) if ended.ending != Ending::Enacted => Outlook::Over(ended.to_string()),
+        None if is_withdrawn => Outlook::Over("this upgrade was cancelled".to_owned()),
+        None if chain.height < terms.height => {
+            Outlook::Over("this upgrade has ended before its height".to_owned())
+        }
+        _ => return Fate::Due(terms),
+    })
 }
 
-/// Go needs a quorum, `at_least` so many validators, and no objection. A quorum alone starts the upgrade, so if the rest
-/// is lacking, this says no while a quarter of the time for cancelling is left.
-pub fn go_or_no_go(chain: &Governance, motion @ (decision, _): Motion, at_least: Option<usize>) -> Outlook {
-    let pending = match fate(chain, motion) {
+fn is_opposed(upgrade: &PendingUpgrade) -> bool {
+    upgrade.validators.iter().any(|it| it.obstacle.is_some())
+}
+
+/// Whether the upgrade has a go, by this view and by what was judged `before`. Nothing if neither tells.
+pub fn has_go(
+    chain: &Governance,
+    decision: &Decision,
+    demands: Demands,
+    before: Option<bool>,
+) -> Option<bool> {
+    let upgrades = chain.pending.iter().chain(chain.ended.as_ref().map(|it| &it.upgrade));
+    let Some(upgrade) = upgrades.into_iter().find(|it| it.sequence == decision.number) else { return before };
+    if is_opposed(upgrade) {
+        return Some(false);
+    }
+    if chain.height >= upgrade.terms.height {
+        // The record does not say who was down, so it overturns no earlier judgement.
+        return before
+            .or(Some(Some(upgrade.ready) >= demands.at_least && demands.mistiming(chain).is_none()));
+    }
+    let holds =
+        upgrade.verdict(demands.at_least).signal != Signal::NoGo && demands.mistiming(chain).is_none();
+    Some(holds)
+}
+
+/// Go needs a quorum, all that is demanded, and no objection. A quorum alone starts the upgrade, so if validators are
+/// lacking, this says no while a quarter of the time for cancelling is left.
+pub fn go_or_no_go(chain: &Governance, decision: &Decision, demands: Demands) -> Outlook {
+    let pending = match fate(chain, decision) {
         Fate::Pending(pending) => pending,
-        Fate::Enacted(_) => {
+        Fate::Due(_) => {
             return Outlook::Done(
                 "NOT DECIDED: the upgrade had begun when the command came to this".to_owned(),
             );
         }
         Fate::Ended(outlook) => return outlook,
     };
-    let verdict = pending.verdict(at_least);
-    let details = verdict.reasons.iter().map(|it| it.detail.as_str());
-    let is_opposed = pending.validators.iter().any(|it| it.obstacle.is_some());
+    let (verdict, mistiming) = (pending.verdict(demands.at_least), demands.mistiming(chain));
+    let details = mistiming.as_deref().into_iter().chain(verdict.reasons.iter().map(|it| it.detail.as_str()));
     let words = Vec::from_iter(details.chain([&*verdict.outlook])).join(" ");
+    let is_wrong = is_opposed(pending) || mistiming.is_some();
     let is_short = verdict.signal == Signal::NoGo;
     let is_late = 4 * pending.lock_height.saturating_sub(chain.height)
         <= pending.lock_height.saturating_sub(decision.height);
     let lacks_margin = pending.ready_now() == pending.needed && pending.needed < chain.validators.len();
     match pending.stage {
-        Stage::LockedIn if is_opposed || is_short => {
+        Stage::LockedIn if is_wrong || is_short => {
             Outlook::Done(format!("NO-GO, BUT TOO LATE TO CANCEL. {words}"))
         }
-        stage if is_opposed || is_short && is_late && stage == Stage::Ready => Outlook::Stop(format!(
-            "No-go. {words} Cure that, or have the operators pass `stepwise upgrade cancel`"
+        stage if is_wrong || is_short && is_late && stage == Stage::Ready => Outlook::Stop(format!(
+            "No-go. {words} Cure that, or have the operators pass `stepwise upgrade cancel --change upgrade`"
         )),
         _ if is_short || lacks_margin && !is_late => Outlook::Wait(words),
         _ => Outlook::Done(format!("{}. {words}", verdict.headline)),
@@ -86,11 +132,11 @@ pub fn go_or_no_go(chain: &Governance, motion @ (decision, _): Motion, at_least:
 }
 
 /// Follows the upgrade until its code runs and its migration has finished, and so any repair or return.
-pub fn watch(chain: &Governance, motion: Motion, at_least: Option<usize>) -> Outlook {
-    let terms = match fate(chain, motion) {
+pub fn watch(chain: &Governance, decision: &Decision, demands: Demands) -> Outlook {
+    let terms = match fate(chain, decision) {
         // A validator may still go down, or object.
         Fate::Pending(pending) if pending.stage < Stage::LockedIn => {
-            return match go_or_no_go(chain, motion, at_least) {
+            return match go_or_no_go(chain, decision, demands) {
                 Outlook::Done(_) => Outlook::Wait(format!("it starts at height {}", pending.terms.height)),
                 other => other,
             };
@@ -98,7 +144,7 @@ pub fn watch(chain: &Governance, motion: Motion, at_least: Option<usize>) -> Out
         Fate::Pending(pending) => {
             return Outlook::Wait(format!("it is locked in for height {}", pending.terms.height));
         }
-        Fate::Enacted(terms) => terms,
+        Fate::Due(terms) => terms,
         Fate::Ended(outlook) => return outlook,
     };
     let (migration, height) = (&chain.migration, terms.height);
@@ -114,6 +160,9 @@ pub fn watch(chain: &Governance, motion: Motion, at_least: Option<usize>) -> Out
         "Repair it"
     };
     match (migration.finish_height, migration.progress.phase) {
+        _ if migration.enactment_height < Some(height) && chain.code_hash != terms.code_hash => {
+            Outlook::Done(format!("due at height {height}, and other code runs now"))
+        }
         _ if migration.enactment_height < Some(height) => {
             Outlook::Done(format!("enacted at height {height}, with nothing to convert"))
         }

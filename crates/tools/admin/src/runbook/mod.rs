@@ -4,8 +4,10 @@ mod folder;
 mod height;
 mod judgement;
 mod outcome;
+mod progress;
 
-pub use folder::{Aim, Drafted, Folder, Progress, Running, Step};
-pub use height::{Moment, blocks_until, first_height, renewal_height};
-pub use judgement::{Outlook, go_or_no_go, watch};
+pub use folder::Folder;
+pub use height::{Moment, first_height, renewal_height};
+pub use judgement::{Demands, Outlook, go_or_no_go, has_go, watch};
 pub use outcome::Outcome;
+pub use progress::{Aim, Drafted, Notice, Progress, Running, Settings, Step};

@@ -5,6 +5,9 @@ use std::fmt;
 use stepwise_offline::{Audit, EnactmentKind};
 use stepwise_types::{Hash, Height};
 
+/// Starts the problem of an audit that has nothing to check.
+const NO_UPGRADE: &str = "no upgrade was enacted";
+
 /// The verdict on one authorized upgrade.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "verdict", rename_all = "kebab-case")]
@@ -14,12 +17,14 @@ pub enum Outcome {
         /// The first block and the module of the last upgrade since, such as a repair.
         followed_by: Option<(Height, Hash)>,
     },
+    /// The same, but it began after a no-go, or with nothing to show a go.
+    WithoutGo,
     /// The audit holds, but the operators have gone back.
     Undone {
         /// The first block after that.
         height: Height,
     },
-    /// The audit holds, and shows only other upgrades.
+    /// The audited blocks show no such upgrade.
     NeverRan,
     /// The audit does not hold.
     Failed,
@@ -37,7 +42,7 @@ struct Change {
 
 impl Outcome {
     /// That of the upgrade which the decision with this number authorized.
-    pub fn of(audit: &Audit, decision: u64) -> Self {
+    pub fn of(audit: &Audit, decision: u64, has_go: bool) -> Self {
         let changes = audit.upgrades.iter().map(|it| Change {
             decision: it.authorization.number,
             height: it.height,
@@ -45,7 +50,12 @@ impl Outcome {
             from: it.replaces,
             to: it.code_hash,
         });
-        if audit.passed { Self::among(&Vec::from_iter(changes), decision) } else { Self::Failed }
+        let finds_none = matches!(&audit.problems[..], [only] if only.starts_with(NO_UPGRADE));
+        match Self::among(&Vec::from_iter(changes), decision) {
+            _ if !audit.passed && !finds_none => Self::Failed,
+            Self::Passed { .. } if !has_go => Self::WithoutGo,
+            outcome => outcome,
+        }
     }
 
     fn among(changes: &[Change], decision: u64) -> Self {
@@ -78,10 +88,11 @@ impl fmt::Display for Outcome {
             Self::Passed { followed_by: Some((height, module)) } => {
                 write!(f, "PASSED, together with module {module}, which has replaced it at height {height}")
             }
+            Self::WithoutGo => write!(f, "BEGAN WITHOUT A GO. The audit holds, and the upgrade stands"),
             Self::Undone { height } => {
                 write!(f, "UNDONE at height {height}. The audit holds for the upgrade and for the way back")
             }
-            Self::NeverRan => write!(f, "NEVER RAN. The audit holds for the upgrades that did"),
+            Self::NeverRan => write!(f, "NEVER RAN. It was cancelled, or has lapsed"),
             Self::Failed => write!(f, "FAILED its audit"),
         }
     }

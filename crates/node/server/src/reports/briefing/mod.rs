@@ -132,15 +132,6 @@ impl Briefing {
     }
 }
 
-/// The time from the latest block until a later one.
-fn due_in_ms(chain: &Governance, height: Height) -> u64 {
-    let blocks = height.saturating_sub(chain.height);
-    let change = chain.rules.block_time_change.as_ref().filter(|it| it.ending.is_none());
-    let (later, later_ms) =
-        change.map_or((0, 0), |it| (height.saturating_sub(it.height - 1).min(blocks), it.to.block_time_ms));
-    (blocks - later).saturating_mul(chain.block_time_ms).saturating_add(later.saturating_mul(later_ms))
-}
-
 fn change<T>(
     chain: &Governance,
     change: &Option<Scheduled<T>>,
@@ -149,7 +140,7 @@ fn change<T>(
     change.as_ref().filter(|it| it.ending.is_none()).map(|it| BriefedChange {
         summary: action(it).in_words(&chain.names),
         height: it.height,
-        due_in_ms: due_in_ms(chain, it.height),
+        due_in_ms: chain.timetable().ms_until(it.height),
         lock_height: it.lock_height,
         ready: it.ready_now(),
         needed: it.needed,

@@ -1,6 +1,5 @@
 //! The life of one upgrade as a row of steps, from its proposal to its confirmation.
 
-use super::due_in_ms;
 use serde::Serialize;
 use stepwise_types::{
     Height, Phase,
@@ -125,7 +124,8 @@ impl Course<'_> {
                 due_in_ms: None,
             },
             _ => {
-                let due_in_ms = height.filter(|it| *it > chain.height).map(|it| due_in_ms(chain, it));
+                let due_in_ms =
+                    height.filter(|it| *it > chain.height).map(|it| chain.timetable().ms_until(it));
                 TimelineStep { name, state, detail, height, due_in_ms }
             }
         };

@@ -44,7 +44,7 @@ pub fn findings(status: &Status) -> impl Iterator<Item = Finding> {
                 "The operators have decided to {}. So a ready validator has not shown that it works.",
                 it.summary
             ))
-            .then("Unless that is meant, `stepwise upgrade cancel` withdraws it until its lock height.")
+            .then("Unless that is meant, `stepwise upgrade cancel --change upgrade` withdraws it until its lock height.")
     });
     let provisional = status.provisional.map(|it| {
         let until = it.closes_at_height.map(|height| format!(", but the pending upgrade closes the way back at height {height}"));
@@ -151,8 +151,7 @@ struct Change<'a> {
 
 impl Change<'_> {
     fn due(&self, status: &Status) -> String {
-        let wait =
-            words::time(self.height.saturating_sub(status.height).saturating_mul(status.block_time_ms));
+        let wait = words::time(status.timetable().ms_until(self.height));
         format!("{} is due at height {}, in about {wait}", self.what, self.height)
     }
 

@@ -1,17 +1,17 @@
 //! The last step, and the report for the auditors.
 
 use super::{
-    Over, Run,
+    Run,
     snapshots::{BACKUP, BEFORE},
 };
 use crate::{
     files::read_json,
     output::{Exit, Output, note},
 };
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
 use std::fs;
-use stepwise_admin::runbook::{Outcome, Running};
+use stepwise_admin::runbook::{Outcome, Running, Step};
 use stepwise_offline::{Audit, Error, UNSEALED_BLOCKS, VerifyOptions, verify_to_tip};
 
 /// The steps that write a report of their own, as `NAME.json` and `NAME.txt`.
@@ -24,13 +24,10 @@ impl Run {
         self.view(chain.height + UNSEALED_BLOCKS).await?;
         let audit = self.verify().await?;
         self.keep("audit", &audit)?;
-        let outcome = Outcome::of(&audit, self.motion()?.0.number);
-        let progress = &mut self.folder.progress;
+        let outcome = Outcome::of(&audit, self.decision()?.number, self.folder.progress.has_go == Some(true));
+        let (backup, progress) = (self.describe_backup(), &mut self.folder.progress);
+        progress.steps.entry(Step::Backup).and_modify(|ending| ending.result = backup);
         (progress.audited, progress.outcome) = (Some(Running::on(&chain)), Some(outcome));
-        ensure!(
-            outcome != Outcome::NeverRan,
-            Over("the motion has ended, and other upgrades have run".into())
-        );
         if outcome == Outcome::Failed {
             self.write_report()?;
             bail!(Exit::CheckFailed(audit.problems.join("; ")));
@@ -47,8 +44,8 @@ impl Run {
             chain_id: progress.chain_id,
             scratch: Some(self.scratch()),
             until: None,
-            expected_changes: self.options.expected_changes.clone(),
-            accepted: progress.accepted.clone(),
+            expected_changes: progress.aim.expected_changes.clone(),
+            accepted: progress.aim.accepted.clone(),
         };
         let mut sources = nodes.sources();
         if let Some(location) = &self.options.archive {
@@ -96,10 +93,12 @@ impl Run {
             &document,
             format_args!("{summary}. The report for the auditors is {}{advice}", path.display()),
         )?;
-        ensure!(
-            is_pass,
-            Exit::CheckFailed("the upgrade was undone. Give another attempt a new --dir".into())
-        );
-        Ok(())
+        let cause = match progress.outcome {
+            _ if is_pass => return Ok(()),
+            Some(Outcome::WithoutGo) => "the upgrade began without a go. The report says what was lacking",
+            Some(Outcome::NeverRan) => "the upgrade never ran. Give another attempt a new --dir",
+            _ => "the upgrade was undone. Give another attempt a new --dir",
+        };
+        bail!(Exit::CheckFailed(cause.into()))
     }
 }

@@ -1,6 +1,7 @@
 //! `upgrade run`: the runbook as one command, which goes on where it stopped.
 
 mod audit;
+mod signatures;
 mod snapshots;
 mod steps;
 
@@ -10,11 +11,11 @@ use crate::{
     files::read_code,
     output::{Exit, Output, note, text},
 };
-use anyhow::{Result, bail, ensure};
-use std::{path::PathBuf, time::Duration};
-use stepwise_admin::runbook::{Aim, Folder, Moment, Outlook, Running, Step, watch};
+use anyhow::{Context, Result, bail, ensure};
+use std::{fs, path::PathBuf, time::Duration};
+use stepwise_admin::runbook::{Aim, Demands, Folder, Moment, Outlook, Running, Step, watch};
 use stepwise_client::governance::Target;
-use stepwise_offline::RehearseOptions;
+use stepwise_offline::{NamedDisk, RehearseOptions, traffic::STANDARD_RATE};
 use stepwise_types::Hash;
 
 #[derive(clap::Args)]
@@ -84,27 +85,69 @@ impl Runbook {
         run.take_aim().await?;
         loop {
             run.catch_up().await?;
-            if run.folder.progress.next().is_none() {
-                return run.report(output).await;
+            match run.folder.progress.next() {
+                Some(step) => run.take_step(step).await?,
+                None => return run.report(output).await,
             }
-            run.take_steps().await?;
         }
     }
 
-    fn aim(&self, code: &[u8]) -> Aim {
+    fn aim(&self, code: &[u8]) -> Result<Aim> {
         let when = match (self.height, self.at, self.sign_within) {
             (Some(Target::At(height)), ..) => Some(format!("--height {height}")),
             (Some(Target::Ahead(blocks)), ..) => Some(format!("--height +{blocks}")),
             (_, Some(time), _) => Some(format!("--at {time}")),
             (.., time) => time.map(|time| format!("--sign-within {}", humantime::format_duration(time))),
         };
-        let RehearseOptions { rate, seed, recorded, script, threads, block_time, real_time, .. } =
-            &self.rehearsal;
-        let rehearsed_with =
-            format!("{:?}", (rate, seed, recorded.is_some(), script, threads, block_time, real_time));
-        let (provisional, ceiling) = (self.rehearsal.provisional, self.ceiling.get());
-        Aim { code_hash: Hash::of(code), provisional, ceiling, when, rehearsed_with }
+        let mut accepted = self.rehearsal.accepted.clone();
+        accepted.sort();
+        accepted.dedup();
+        Ok(Aim {
+            code_hash: Hash::of(code),
+            provisional: self.rehearsal.provisional,
+            ceiling: self.ceiling.get(),
+            when,
+            rehearsed_with: rehearsal_inputs(&self.rehearsal)?,
+            accepted,
+            expected_changes: self.expected_changes.clone(),
+        })
     }
+}
+
+/// The options that only the rehearsal takes, unless they have their defaults. The pattern names every field, so that
+/// no new one is forgotten.
+fn rehearsal_inputs(options: &RehearseOptions) -> Result<String> {
+    fn given(name: &str, value: Option<impl ToString>) -> Option<String> {
+        value.map(|value| format!("--{name} {}", value.to_string()))
+    }
+    let RehearseOptions {
+        rate,
+        seed,
+        recorded,
+        script,
+        threads,
+        block_time,
+        real_time,
+        disk: NamedDisk { disk_speed, disk_reads, memory },
+        provisional: _,
+        accepted: _,
+        ceiling: _,
+        scratch: _,
+    } = options;
+    let read = |path: &PathBuf| fs::read(path).with_context(|| format!("cannot read {}", path.display()));
+    let inputs = [
+        given("rate", Some(rate).filter(|it| **it != STANDARD_RATE)),
+        given("seed", Some(seed).filter(|it| **it != 0)),
+        given("recorded", recorded.as_ref().map(|node| node.name())),
+        given("script", script.as_ref().map(read).transpose()?.map(|bytes| Hash::of(&bytes))),
+        given("threads", *threads),
+        given("block-time", block_time.map(humantime::format_duration)),
+        real_time.then(|| "--real-time".to_owned()),
+        given("disk-speed", *disk_speed),
+        given("disk-reads", *disk_reads),
+        given("memory", *memory),
+    ];
+    Ok(Vec::from_iter(inputs.into_iter().flatten()).join(" "))
 }
 
 /// The folder's motion has ended without its upgrade, for this reason.
@@ -112,15 +155,21 @@ impl Runbook {
 #[error("{0}")]
 struct Over(String);
 
+/// The chain has outdated the steps before the one at work.
+#[derive(Debug, thiserror::Error)]
+#[error("the chain has changed")]
+struct Outdated;
+
 impl Run {
     /// Takes the command line's word wherever no open motion has fixed another.
     async fn take_aim(&mut self) -> Result<()> {
-        let aim = self.options.aim(&self.code);
+        let aim = self.options.aim(&self.code)?;
         if let Some(conflict) = self.folder.progress.conflict(&aim) {
-            let Some(Over(cause)) = self.ending().await? else {
+            let ending = if self.folder.progress.is_record() { None } else { self.ending().await? };
+            let Some(Over(cause)) = ending else {
                 bail!(
                     "{conflict}. Run the command as before, or give another --dir. If that motion is pending and \
-                     unwanted, pass `stepwise upgrade cancel`, and run this again"
+                     unwanted, pass `stepwise upgrade cancel --change upgrade`, and run this again"
                 );
             };
             note(format_args!("the folder's motion has ended: {}", text::plain(&cause)));
@@ -129,73 +178,76 @@ impl Run {
             progress.start_over();
         }
         let progress = &mut self.folder.progress;
-        if progress.drafted.is_some() && aim.rehearsed_with != progress.aim.rehearsed_with {
-            note("the motion is drafted, so the rehearsal is not repeated with other options");
-        }
         progress.aim_at(aim);
         progress.at_least = self.options.at_least.or(progress.at_least);
-        progress.accepted.extend_from_slice(&self.options.rehearsal.accepted);
-        progress.accepted.sort();
-        progress.accepted.dedup();
         self.folder.write(steps::NEW_CODE, &self.code)?;
         self.folder.save()
     }
 
     /// Has those steps done again that the chain has outdated.
     async fn catch_up(&mut self) -> Result<()> {
-        let progress = &self.folder.progress;
-        match progress.next() {
-            Some(Step::Check | Step::Rehearsal | Step::Draft)
-                if progress.before != Some(Running::on(&self.present().await?)) =>
-            {
+        let next = self.folder.progress.next();
+        if matches!(next, Some(Step::Check | Step::Rehearsal | Step::Draft | Step::Signatures)) {
+            let (chain, progress) = (self.present().await?, &mut self.folder.progress);
+            if progress.drafted.is_none() && progress.before != Some(Running::on(&chain)) {
                 note("the chain has run another upgrade since step 1, so this starts again");
-                self.folder.progress.start_over();
+                progress.start_over();
+            } else if progress.has_other_settings(&chain) {
+                note(
+                    "the protocol, block time or capacity has changed since step 1, so steps 1 to 3 are repeated",
+                );
+                progress.repeat(&[Step::Snapshot, Step::Check, Step::Rehearsal]);
             }
-            next @ (Some(Step::Audit) | None) => {
-                let chain = self.present().await?;
-                let is_audited = next.is_some() || progress.audited == Some(Running::on(&chain));
-                if !is_audited || !matches!(watch(&chain, self.motion()?, None), Outlook::Done(_)) {
-                    self.folder.progress.go_back_to(Step::Watch);
-                }
+        } else if matches!(next, Some(Step::Audit) | None) {
+            let chain = self.present().await?;
+            let is_audited = next.is_some() || self.folder.progress.audited == Some(Running::on(&chain));
+            if !is_audited || !matches!(watch(&chain, self.decision()?, Demands::default()), Outlook::Done(_))
+            {
+                self.folder.progress.go_back_to(Step::Watch);
             }
-            _ => {}
         }
         self.folder.save()
     }
 
-    async fn take_steps(&mut self) -> Result<()> {
-        while let Some(step) = self.folder.progress.next() {
-            note(format_args!("== {step}"));
-            let error = match self.take(step).await {
-                Ok(result) => {
-                    note(text::plain(&result));
-                    self.folder.progress.finish(step, text::plain(&result));
-                    self.folder.save()?;
-                    continue;
+    async fn take_step(&mut self, step: Step) -> Result<()> {
+        note(format_args!("== {step}"));
+        let error = match self.take(step).await {
+            Ok(result) => {
+                note(text::plain(&result));
+                self.folder.progress.finish(step, text::plain(&result));
+                return self.folder.save();
+            }
+            Err(error) if error.is::<Outdated>() => return Ok(()),
+            Err(error) => match error.downcast() {
+                Ok(Over(cause)) if self.folder.progress.is_record() => Exit::CheckFailed(format!(
+                    "{cause}. Keep this folder, and give another attempt a new --dir"
+                ))
+                .into(),
+                Ok(Over(cause)) => {
+                    self.folder.progress.start_over();
+                    Exit::CheckFailed(cause).into()
                 }
-                Err(error) => match error.downcast() {
-                    Ok(Over(cause)) => {
-                        self.folder.progress.start_over();
-                        Exit::CheckFailed(cause).into()
-                    }
-                    Err(error) => error,
-                },
-            };
-            self.folder.progress.stop(step, text::plain(&format!("{error:#}")));
-            self.folder.save()?;
-            note(format_args!("next: {}", self.advice()));
-            return Err(error.context(format!("stopped at {step}")));
-        }
-        Ok(())
+                Err(error) => error,
+            },
+        };
+        self.folder.progress.stop(step, text::plain(&format!("{error:#}")));
+        self.folder.save()?;
+        note(format_args!("next: {}", self.advice()));
+        Err(error.context(format!("stopped at {step}")))
     }
 
     /// What to do after a stop, by the step that comes next.
     fn advice(&self) -> &'static str {
+        let is_drafted = self.folder.progress.drafted.is_some();
         match self.folder.progress.next() {
+            Some(Step::Check | Step::Rehearsal) if is_drafted => {
+                "the motion is drafted, and this does not withdraw it. Have no more operators sign it. If it is decided, \
+                 withdraw it before its lock height with `stepwise upgrade cancel --change upgrade`"
+            }
             Some(Step::Check | Step::Rehearsal) => {
                 "nothing is proposed yet. Mend the module, or --accept a difference that you intend, and run this again"
             }
-            Some(Step::Snapshot | Step::Draft) => {
+            Some(Step::Snapshot | Step::Draft) if !is_drafted => {
                 "no motion is open. Remove the cause, and run this again to draft one"
             }
             Some(Step::Audit) => {
@@ -204,7 +256,7 @@ impl Run {
             }
             Some(Step::Readiness) => {
                 "the upgrade starts if a quorum is ready at its lock height, and lapses otherwise. Cure the cause and \
-                 run this again, or withdraw it before that height with `stepwise upgrade cancel`"
+                 run this again, or withdraw it before that height with `stepwise upgrade cancel --change upgrade`"
             }
             _ => {
                 "the motion stands, and `stepwise upgrade status` says what comes of it. Deal with the cause, and run \

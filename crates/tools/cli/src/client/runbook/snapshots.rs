@@ -4,7 +4,7 @@ use super::{Run, steps::RUNNING_CODE};
 use crate::output::{note, text};
 use anyhow::{Context, Result, ensure};
 use stepwise_admin::{
-    runbook::{Running, renewal_height},
+    runbook::{Running, Settings, renewal_height},
     snapshot,
 };
 use stepwise_chain::Snapshot;
@@ -26,22 +26,33 @@ impl Run {
             "a migration is open. Wait for it, or propose a repair with `upgrade propose`"
         );
         ensure!(chain.code_hash != Hash::of(&self.code), "the chain runs this module already");
-        self.folder.remove(BACKUP)?;
         loop {
             self.fetch(BEFORE).await?;
-            self.folder.replace(BEFORE, FETCHED)?;
-            let saved = self.open(BEFORE)?;
+            let saved = self.open(FETCHED)?;
             let (state, system) = (saved.state(), saved.state().system());
-            if system.code_hash == chain.code_hash && system.open_migration().is_none() {
-                let code = state.code(&system.code_hash)?.context("the snapshot lacks its code")?;
-                self.folder.write(RUNNING_CODE, &code)?;
-                let progress = &mut self.folder.progress;
-                (progress.chain_id, progress.before) = (Some(*state.chain_id()), Some(Running::on(&chain)));
-                let (height, id) = (state.height(), state.chain_id());
-                return Ok(format!("height {height} of chain {id}, under module {}", system.code_hash));
+            let settings = Settings {
+                protocol: state.rules().version,
+                block_time_ms: state.last_params().block_time_ms,
+                block_weight: system.block_weight,
+            };
+            // Nodes may offer a state from just before the last upgrade or change ended.
+            if system.code_hash != chain.code_hash
+                || system.open_migration().is_some()
+                || settings != Settings::on(&chain)
+            {
+                chain = self.view(chain.height + 1).await?;
+                continue;
             }
-            // Nodes may offer a state from just before the last upgrade ended.
-            chain = self.view(chain.height + 1).await?;
+            let (height, id, module) = (state.height(), *state.chain_id(), system.code_hash);
+            let is_in_time = self.folder.progress.drafted.is_none_or(|it| height < it.height);
+            ensure!(is_in_time, "the motion's height has passed. Give another attempt a new --dir");
+            self.folder.write(RUNNING_CODE, &state.code(&module)?.context("the snapshot lacks its code")?)?;
+            drop(saved);
+            self.folder.replace(BEFORE, FETCHED)?;
+            let progress = &mut self.folder.progress;
+            (progress.chain_id, progress.before, progress.settings) =
+                (Some(id), Some(Running::on(&chain)), Some(settings));
+            return Ok(format!("height {height} of chain {id}, under module {module}"));
         }
     }
 
@@ -51,32 +62,44 @@ impl Run {
             self.fetch_backup(BEFORE).await?;
             self.folder.progress.backup_blocks = self.view(start).await?.height - start;
         }
-        Ok(match self.folder.path(BACKUP).exists() {
-            true => format!("height {}", self.open(BACKUP)?.state().height()),
-            false => "SKIPPED: the upgrade had begun when the command came to this".to_owned(),
-        })
+        Ok(self.describe_backup())
+    }
+
+    /// The height of the backup, unless it cannot be opened or is left from an earlier attempt.
+    fn backup_height(&self) -> Option<Height> {
+        let height = |name| self.open(name).ok().map(|it| it.state().height());
+        height(BACKUP).filter(|it| Some(*it) >= height(BEFORE))
+    }
+
+    /// What the folder holds now, for the report.
+    pub(super) fn describe_backup(&self) -> String {
+        self.backup_height().map_or_else(
+            || "WARNING: the folder has no backup from before the upgrade, apart from before/".to_owned(),
+            |height| format!("height {height}"),
+        )
     }
 
     /// Brings the backup up to shortly before H, so that the audit needs no block that has waited for days to be
-    /// pruned. A failure does not end the watch.
-    pub(super) async fn renew_backup(&self) -> Result<()> {
+    /// pruned. One that is missing is made again. A failure does not end the watch.
+    pub(super) async fn renew_backup(&self) {
         let renew = async {
-            let (saved, enactment) = (self.open(BACKUP)?.state().height(), self.enactment_height()?);
-            let Some(due) = renewal_height(saved, self.folder.progress.backup_blocks, enactment) else {
+            let (enactment, mut height) = (self.enactment_height()?, self.view(0).await?.height);
+            if self.backup_height().is_none() && height < enactment {
+                self.fetch_backup(BEFORE).await?;
+            }
+            let blocks = self.folder.progress.backup_blocks;
+            let Some(due) = self.backup_height().and_then(|saved| renewal_height(saved, blocks, enactment))
+            else {
                 return Ok(());
             };
-            let mut height = self.view(0).await?.height;
             while height < due {
                 height = self.view(height + 1).await?.height;
             }
             if height < enactment { self.fetch_backup(BACKUP).await } else { Ok(()) }
         };
-        if self.folder.path(BACKUP).exists()
-            && let Err(error) = renew.await
-        {
+        if let Err(error) = renew.await {
             note(format_args!("warning: the backup is not renewed: {}", text::plain(&format!("{error:#}"))));
         }
-        Ok(())
     }
 
     /// A state from after the upgrade began is no backup.
