@@ -34,13 +34,13 @@ def stepwise(*arguments, **options):
     return driver.report([PROGRAM, "--json", *arguments], timeout=HANG_SECONDS, **options)
 
 
-def released():
-    """Gives the program of the previous release."""
-    return subprocess.check_output([ROOT / "scripts/previous-release"], text=True).strip()
+def released(version="0.8.0"):
+    """Gives the program of an earlier release."""
+    return subprocess.check_output([ROOT / "scripts/previous-release", version], text=True).strip()
 
 
 def as_released(home):
-    """Gives the command that runs the previous release on a devnet's home, without the setting that it does not know."""
+    """Gives the command that runs 0.8.0 on a devnet's home, without the setting that it does not know."""
     config = home / "config.toml"
     config.write_text(config.read_text().replace("keep_protocol = true\n", ""))
     return [released(), "node", "--home", home]

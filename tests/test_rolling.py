@@ -1,4 +1,4 @@
-"""A network that 0.8.0 founded takes this binary, and then its protocol by itself, under load and in mid-migration."""
+"""A network that an earlier release founded takes this binary, and then its protocol by itself, under load and in mid-migration."""
 
 import ipaddress
 import json
@@ -34,8 +34,9 @@ def store_format(home: Path) -> int:
     return (home / "state/manifest").read_bytes()[len("stepwise-state")]
 
 
-def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
-    program, first = released(), 5
+@pytest.mark.parametrize(("release", "first", "first_format"), [("0.8.0", 5, 3), ("0.9.0", 6, 5)])
+def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path, release, first, first_format):
+    program = released(release)
 
     def old(*arguments):
         return json.loads(subprocess.check_output([program, "--json", *arguments], cwd=tmp_path))
@@ -103,7 +104,7 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
                 assert lacking["lacking_newest_protocol"] == [last]
                 refused = attempt(*change, "--timeout=3s", **options)
                 assert refused.returncode == 4, refused.stderr
-                assert "have not said that they have protocol 6" in refused.stderr
+                assert "have not said that they have protocol 7" in refused.stderr
             home = tmp_path / node["home"]
             stop(home)
             node_command = [PROGRAM, "node", "--home", home]
@@ -116,7 +117,7 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
         def has_changed(status):
             change = status["protocol_change"]
             is_due = change and change["ending"] != "lapsed" and status["height"] >= change["height"]
-            assert status["protocol"] == (6 if is_due else first)
+            assert status["protocol"] == (7 if is_due else first)
             return is_due
 
         raised = status_when("the new protocol", has_changed)
@@ -128,7 +129,7 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
 
         # A store gets tiles only at a restart under the new protocol.
         home = tmp_path / nodes[3]["home"]
-        assert store_format(home) == 3
+        assert store_format(home) == first_format
         stop(home)
         stack.enter_context(running([PROGRAM, "node", "--home", home], tmp_path / "new4.log"))
         await_payments(status_when("its status", bool, 3)["height"] + 1, 3)
@@ -180,7 +181,7 @@ def test_a_follower_of_the_release_before_stops_at_the_raise_and_goes_on_once_up
                 command = [PROGRAM, "node", "--home", validator, "--keep-protocol=false"]
                 validators.enter_context(running(command, tmp_path / f"new{index}.log"))
                 eventually("it to be ready", partial(fetch, f"{devnet.apis[index]}/readyz"))
-            raised = devnet.status_when("the raise", lambda it: it["protocol"] == 6)
+            raised = devnet.status_when("the raise", lambda it: it["protocol"] == 7)
             devnet.status_when("more blocks", lambda it: it["height"] > raised["height"] + 20)
             eventually(
                 "its refusal", lambda: not fetch(f"{api}/v1/query", b'{"account": {"account": "ann"}}')

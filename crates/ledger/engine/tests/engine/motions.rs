@@ -62,7 +62,7 @@ fn a_binary_with_another_draft_stops_at_the_height_and_says_why() {
     let height = schedule(&mut chain, Protocol { fingerprint: Hash([7; 32]), ..Protocol::newest() }, 3);
     chain.idle_until(height - 1);
     let Err(fault @ Fault::Unsupported(_)) = chain.state.draft() else { panic!("the block started") };
-    assert!(fault.to_string().contains("lacks protocol 6 (070707070707): install"), "{fault}");
+    assert!(fault.to_string().contains("lacks protocol 7 (070707070707): install"), "{fault}");
 }
 
 #[test]
