@@ -17,6 +17,10 @@ const VERSIONS: [Version; 2] = [
     Version { controller: "memory", limits: &["memory.limit_in_bytes"], uses: ["total_rss", "total_shmem"] },
 ];
 
+/// The line of `memory.stat` in which the first version gives the least limit of all groups above, which a container
+/// cannot see itself.
+const INHERITED_LIMIT: &str = "hierarchical_memory_limit";
+
 static RETURN_FREED: OnceLock<fn()> = OnceLock::new();
 
 /// Says how this program's allocator gives back to the system what it has kept of freed memory.
@@ -60,11 +64,13 @@ fn room(root: &Path, memberships: &str) -> Option<u64> {
 impl Version {
     fn room(&self, group: &Path) -> Option<u64> {
         let read = |name: &str| fs::read_to_string(group.join(name)).ok();
-        let limit: u64 = self.limits.iter().filter_map(|name| read(name)?.trim().parse().ok()).min()?;
         let figures = read("memory.stat")?;
-        let lines = figures.lines().filter_map(|line| line.split_once(' '));
-        let uses = lines.filter(|(name, _)| self.uses.contains(name));
-        Some(limit.saturating_sub(uses.filter_map(|(_, bytes)| bytes.parse::<u64>().ok()).sum()))
+        let figure = |name: &str| {
+            figures.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse::<u64>().ok())
+        };
+        let own_limits = self.limits.iter().filter_map(|name| read(name)?.trim().parse().ok());
+        let limit = own_limits.chain(figure(INHERITED_LIMIT)).min()?;
+        Some(limit.saturating_sub(self.uses.into_iter().filter_map(figure).sum()))
     }
 }
 
@@ -97,6 +103,15 @@ mod tests {
         assert_eq!(room("1000\n", "max\n"), Some(150), "the pod's other users count");
         assert_eq!(room("1000\n", "120\n"), Some(20));
         assert_eq!(room("max\n", "60\n"), Some(0));
+    }
+
+    #[test]
+    fn a_container_of_the_first_version_finds_the_limit_of_a_parent_that_it_cannot_see() {
+        let files = [
+            ("memory/memory.limit_in_bytes", "9223372036854771712\n"),
+            ("memory/memory.stat", "hierarchical_memory_limit 500\ntotal_rss 200\ntotal_rss_huge 100\n"),
+        ];
+        assert_eq!(room_with("4:memory:/tasks/7/node\n", &files), Some(300));
     }
 
     #[test]
