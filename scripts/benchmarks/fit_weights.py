@@ -121,13 +121,14 @@ def times_of(block: dict[str, float], calls: int, has_ifma: bool) -> list[float]
     return [(block["execution_us"] + signatures) / calls for signatures in (slow, slow / IFMA_GAIN, 0)]
 
 
-def read(folder: Path, disk_prices: Prices) -> dict[tuple[str, str], Row]:
-    groups = defaultdict(list)
+def read(folder: Path) -> dict[tuple[str, str], Row]:
+    groups, disk_weights = defaultdict(list), defaultdict(list)
     for block in map(json.loads, (folder / "costs.jsonl").read_text().splitlines()):
         calls, case, kind = block["usage"]["calls"], block["case"], block["kind"]
         usage = {name: count / calls for name, count in block["usage"].items()}
         plain, wide, unsigned = times_of(block, calls, block["has_ifma"])
         usual = times_of(block["standard"], block["standard"]["calls"], block["has_ifma"])
+        disk_weights[case, kind].append(block["disk_weight"] / calls * case.endswith(ON_DISK))
         groups[case, kind].append((usage, (plain / usual[0], wide / usual[1])))
         groups[case, kind + UNSIGNED].append(
             (usage | {"signatures": 0}, (unsigned / usual[0], unsigned / usual[1]))
@@ -136,7 +137,7 @@ def read(folder: Path, disk_prices: Prices) -> dict[tuple[str, str], Row]:
     for name, blocks in groups.items():
         usage = {counter: median(usage[counter] for usage, _ in blocks) for counter in blocks[0][0]}
         times = (median(times[0] for _, times in blocks), median(times[1] for _, times in blocks))
-        rows[name] = Row(name, usage, times, weight_of(usage, disk_prices) * name[0].endswith(ON_DISK))
+        rows[name] = Row(name, usage, times, median(disk_weights[name[0], name[1].removesuffix(UNSIGNED)]))
     return rows
 
 
@@ -208,13 +209,13 @@ def main() -> int:
     if options.step == "measure":
         measure(options.folder, options.cases, options.transfers)
         return 0
-    table, between, disk_table = TABLE.read_text().partition("DISK_PRICES")
+    table = TABLE.read_text()
     prices: Prices = {name: int(price) for name, price in PRICE.findall(table)}
-    rows = read(options.folder, {name: int(price) for name, price in PRICE.findall(disk_table)})
+    rows = read(options.folder)
     if options.step == "fit":
         prices = fit(rows, prices)
         table = PRICE.sub(lambda found: f"    {found[1]}: {prices[found[1]]:_},", table)
-        TABLE.write_text(table + between + disk_table)
+        TABLE.write_text(table)
     return 0 if judge(rows, prices) else 3
 
 

@@ -55,6 +55,8 @@ pub struct Applied {
     pub usage: weight::Usage,
     /// Their honest weight, under every protocol.
     pub calls_weight: u64,
+    /// The most that they could have weighed beside its sweep.
+    pub calls_room: u64,
     /// Each transaction's part of that, in order. Pools charge members by it.
     pub weights: Vec<u64>,
     /// The calls that succeeded, in order, if the draft was [tracing](Draft::tracing).
@@ -64,6 +66,11 @@ pub struct Applied {
 }
 
 impl Applied {
+    /// Whether its calls have left under an eighth of their room.
+    pub fn is_full(&self) -> bool {
+        self.calls_weight >= self.calls_room / 8 * 7
+    }
+
     /// Its transactions, and as many more as its scheduled calls weigh. For pacing only.
     pub fn calls(&self) -> u64 {
         self.receipts.len() as u64 + self.due_weight / weight::of_typical_transaction(self.state.rules())

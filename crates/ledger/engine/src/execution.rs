@@ -56,7 +56,7 @@ impl<'a> Execution<'a> {
         let inverse = stage.system.inverse(|hash| parent.compiled(hash))?;
         let logic = Logic { runtime, rules: stage.system.rules(), inverse, definers };
         let room = stage.call_weight(stored.conversion).min(stage.system.valid_call_weight(parent.params()));
-        let mut calls = Calls::new(logic, stored, block, room)?;
+        let mut calls = Calls::new(logic, stored, parent.params(), block, room)?;
         calls.tally.write_list = WriteList::of(&stage.system);
         calls.watch = Watch::new(parent, &stage.system)?;
         Ok(Self {
@@ -196,6 +196,7 @@ impl<'a> Execution<'a> {
         let Self { parent, governance, mut system, mut changes, mut calls, intake, .. } = self;
         let (height, calls_weight, trace) = (governance.height, calls.tally.weight, calls.tally.trace.take());
         let (usage, honest_weight) = (calls.tally.usage, calls.tally.honest_weight);
+        let calls_room = calls.tally.room.min(system.call_limit(parent.params().block_time_ms));
         let receipts = Receipts { list: intake.receipts, postings: calls.tally.journal.take() };
         if let Some(watch) = &calls.watch {
             let rewritten = calls.ledger.rewritten(std::mem::take(&mut calls.tally.rewritten));
@@ -265,6 +266,7 @@ impl<'a> Execution<'a> {
             due_weight: self.due_weight,
             usage,
             calls_weight: honest_weight,
+            calls_room,
             weights: intake.weights,
             trace: trace.unwrap_or_default(),
             staged: self.staged.clone(),

@@ -108,6 +108,7 @@ impl Replay {
         let mut calls = Calls::new(
             Logic { runtime, rules: self.system.rules(), inverse, definers },
             stored,
+            &self.genesis.params,
             now,
             u64::MAX,
         )?;

@@ -53,6 +53,9 @@ impl BorshSerialize for Genesis {
             payment_ids,
         } = self;
         borsh::to_writer(&mut *writer, &(ledger_root, code_hash, members, operators, validators, params))?;
+        if let Some(cached_bytes) = params.cached_bytes {
+            return borsh::to_writer(writer, &(member_keys, held_calls, payment_ids, cached_bytes));
+        }
         if let Some(payment_ids) = payment_ids {
             return borsh::to_writer(writer, &(member_keys, held_calls, payment_ids));
         }
@@ -66,7 +69,7 @@ impl BorshSerialize for Genesis {
 
 impl BorshDeserialize for Genesis {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (ledger_root, code_hash, members, operators, validators, params) =
+        let (ledger_root, code_hash, members, operators, validators, mut params): (_, _, _, _, _, Params) =
             BorshDeserialize::deserialize_reader(reader)?;
         let (mut rest, mut member_keys, mut held_calls) = (Vec::new(), Vec::new(), Held::default());
         let mut payment_ids = None;
@@ -76,10 +79,18 @@ impl BorshDeserialize for Genesis {
             if !rest.is_empty() {
                 let mut last = rest;
                 held_calls = BorshDeserialize::deserialize(&mut last)?;
-                payment_ids = (!last.is_empty()).then(|| borsh::from_slice(last)).transpose()?;
+                match last.len() {
+                    0 => {}
+                    32 => payment_ids = Some(borsh::from_slice(last)?),
+                    _ => {
+                        let cached_bytes;
+                        (payment_ids, cached_bytes) = borsh::from_slice(last)?;
+                        params.cached_bytes = Some(cached_bytes);
+                    }
+                }
             }
-            if payment_ids.is_none() && held_calls.is_empty() && (member_keys.is_empty() || !rest.is_empty())
-            {
+            let has_later = payment_ids.is_some() || params.cached_bytes.is_some();
+            if !has_later && held_calls.is_empty() && (member_keys.is_empty() || !rest.is_empty()) {
                 return Err(io::Error::other("an empty field at the end is never written out"));
             }
         }
@@ -174,7 +185,15 @@ pub struct Params {
     #[serde(default, skip_serializing_if = "Protocol::is_first")]
     #[borsh(serialize_with = "Protocol::write_last", deserialize_with = "Protocol::read_last")]
     pub protocol: Protocol,
+    /// For tests: a smaller page cache than the minimum machine's, so that a small ledger weighs as a large one does.
+    // The genesis document encodes it last.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub cached_bytes: Option<u64>,
 }
+
+/// A minimum machine's page cache holds all headers, and so many bytes of everything else.
+const CACHED_BYTES: u64 = 4 << 30;
 
 /// Why a genesis document cannot found a network.
 #[derive(Debug, thiserror::Error)]
@@ -220,6 +239,9 @@ impl Genesis {
         if self.payment_ids.is_some() && !rules.has_envelopes {
             return fail(&format!("members have used payment ids, which {} does not know", params.protocol));
         }
+        if params.cached_bytes.is_some_and(|bytes| bytes >= CACHED_BYTES || !rules.prices_cached_cells) {
+            return fail("`cached_bytes` must be under 4 GiB, and needs protocol 7");
+        }
         if let Some(unsound) = self.member_keys.iter().find(|it| !it.are_sound()) {
             return fail(&format!("the member {} has too many keys, or an unusable one", unsound.member));
         }
@@ -254,6 +276,7 @@ impl Params {
             lead_blocks: 2,
             epoch_blocks: 1 << 40,
             protocol: Protocol::newest(),
+            cached_bytes: None,
         }
     }
 
@@ -273,6 +296,11 @@ impl Params {
     /// These terms for a network that adopts the genesis folder whose document is `folder`.
     pub fn adopting(self, folder: &Genesis) -> Self {
         Self { epoch_blocks: folder.params.epoch_blocks, ..self }
+    }
+
+    /// The bytes besides the headers that every validator keeps cached.
+    pub fn cached_bytes(&self) -> u64 {
+        self.cached_bytes.unwrap_or(CACHED_BYTES)
     }
 
     /// The least time between two blocks.

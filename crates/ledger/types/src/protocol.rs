@@ -143,13 +143,13 @@ pub struct Rules {
     pub has_envelopes: bool,
     /// Calls weigh what they cost, with their signatures, pages and reads from the disk, and a block holds its capacity at most.
     pub weighs_honestly: bool,
-    /// A register that every machine has cached weighs no read from the disk, however large the rest of the ledger is.
+    /// A read weighs the disk only if its own part of the ledger may be there, and cells weigh no more pages than they have.
     pub prices_cached_cells: bool,
     /// Every number in a motion has a least and a largest value.
     pub bounds_motions: bool,
     /// A block's sweep rewrites a bounded number of bytes.
     pub bounds_rewritten_bytes: bool,
-    /// The text that a failed call leaves in its receipt is bounded.
+    /// The text of an error weighs the memory that nodes keep it in, once in each block.
     pub bounds_failures: bool,
     /// A payment id's records last as long as its latest one, and as any repeat that a block has answered.
     pub keeps_payment_records: bool,
@@ -370,7 +370,7 @@ const PROTOCOL_6: Rules = Rules {
 /// Not yet released.
 const PROTOCOL_7: Rules = Rules {
     version: 7,
-    fingerprint: "7777777777777777777777777777777777777777777777777777777777777777",
+    fingerprint: "f140155bd843f6d8c77bd070e92d928df4e8792d015fca6cddeab849b7538abe",
     prices_cached_cells: true,
     bounds_motions: true,
     bounds_rewritten_bytes: true,

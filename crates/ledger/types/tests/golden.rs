@@ -34,6 +34,7 @@ fn genesis() -> Genesis {
             lead_blocks: 2,
             epoch_blocks: 1000,
             protocol: stepwise_types::Protocol::FIRST,
+            cached_bytes: None,
         },
         member_keys: Vec::new(),
         held_calls: Default::default(),

@@ -50,6 +50,8 @@ enum Family {
     Keys,
     /// Envelopes and payment ids, amid a migration, disasters or returns, while keys change
     Envelopes,
+    /// Jobs or envelopes on a ledger that is beyond the page cache, or outgrows it
+    BeyondCache,
     /// Scheduled calls across three upgrades, under ordinary faults
     Schedules,
     /// The same, with merges and new numbers
@@ -88,6 +90,7 @@ fn main() -> anyhow::Result<ExitCode> {
             Family::Everything => Scenario::everything(seed),
             Family::BlockTimes => Scenario::block_times(seed),
             Family::Keys => Scenario::keys(seed),
+            Family::BeyondCache => Scenario::beyond_cache(seed),
             Family::Envelopes => Scenario::envelopes(seed),
             Family::WayBack => Scenario::way_back(seed),
             Family::Features => Scenario::features(seed),

@@ -5,6 +5,7 @@
 use clap::{Parser, ValueEnum};
 use serde_json::json;
 use std::{collections::BTreeMap, error::Error, fs, path::PathBuf};
+use stepwise_engine::weight::{Part, disk_prices};
 use stepwise_offline::machine::{Bench, Kind};
 use stepwise_types::capacity::STANDARD_TRANSFER;
 
@@ -12,6 +13,9 @@ use stepwise_types::capacity::STANDARD_TRANSFER;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const STANDARD_BLOCK: u64 = 20_000 * STANDARD_TRANSFER;
+
+/// The parts that `--on-disk` takes out of the page cache.
+const ON_DISK: [Part; 3] = [Part::Entries, Part::Outcomes, Part::PaymentIds];
 
 #[derive(Parser)]
 struct Options {
@@ -60,6 +64,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             "kind": kind.to_possible_value().as_ref().map(|it| it.get_name()),
             "succeeded": cost.succeeded,
             "weight": cost.weight,
+            "disk_weight": ON_DISK.map(|part| cost.usage.at(&disk_prices(part))).iter().sum::<u64>(),
             "signatures_us": cost.signatures.as_micros(),
             "execution_us": cost.execution.as_micros(),
             "standard": {

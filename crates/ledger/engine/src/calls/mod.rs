@@ -27,13 +27,15 @@ use crate::{
     Fault, Holds, State,
     calls::former_owners::Watch,
     ledger::{Halted, Ledger, Stored, Written},
+    registers::Books,
+    weight::Residence,
 };
 use logic::{Executor, Wanted};
 use pass::{Passed, Passes};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_state::Tree;
-use stepwise_types::{Outcome, Rules, Transaction, governance::Message};
+use stepwise_types::{Outcome, Params, Rules, Transaction, governance::Message};
 use stepwise_vm::{Block, Instance, Place, Runtime, Signer, Stop};
 use tally::Objection;
 
@@ -139,11 +141,20 @@ pub(crate) enum Deferred {
 pub(crate) type Ran = Result<Outcome, Deferred>;
 
 impl<'a> Calls<'a> {
-    pub fn new(logic: Logic<'a>, stored: Stored<'a>, block: Block, room: u64) -> Result<Self, Fault> {
+    pub fn new(
+        logic: Logic<'a>,
+        stored: Stored<'a>,
+        params: &Params,
+        block: Block,
+        room: u64,
+    ) -> Result<Self, Fault> {
+        let (mut ledger, residence) = (Ledger::new(stored, block), Residence::of(stored.tree, params)?);
+        let tally = Tally::new(logic.rules, &residence, room);
+        ledger.reach.books = Books::new(logic.rules, residence);
         Ok(Self {
-            tally: Tally::new(logic.rules, stored.tree, room),
+            tally,
             logic,
-            ledger: Ledger::new(stored, block),
+            ledger,
             watch: None,
             executor: None,
             passes: Passes::default(),
@@ -304,7 +315,7 @@ impl State {
             inverse: self.inverse()?,
             definers: self.definers()?,
         };
-        work(&mut Calls::new(logic, self.stored(conversion.as_ref()), block, u64::MAX)?)
+        work(&mut Calls::new(logic, self.stored(conversion.as_ref()), self.params(), block, u64::MAX)?)
     }
 }
 

@@ -49,6 +49,8 @@ pub(crate) struct Tally {
     /// The headers whose owners may have changed, by account, as they were before, and whether only a correction did that.
     pub rewritten: BTreeMap<u32, (Body, bool)>,
     pub(super) opened: Opened,
+    /// The errors that its calls have had.
+    errors: BTreeSet<String>,
     /// Whether the current call is a correction's.
     pub(super) is_correcting: bool,
 }
@@ -61,10 +63,10 @@ pub(super) enum Objection {
 }
 
 impl Tally {
-    pub fn new(rules: &'static Rules, tree: &Tree, room: u64) -> Self {
+    pub fn new(rules: &'static Rules, residence: &weight::Residence, room: u64) -> Self {
         Self {
             rules,
-            table: weight::Table::new(rules, tree),
+            table: weight::Table::new(rules, residence),
             weight: 0,
             room,
             usage: Usage::default(),
@@ -77,6 +79,7 @@ impl Tally {
             write_list: None,
             rewritten: BTreeMap::new(),
             opened: Opened::default(),
+            errors: BTreeSet::new(),
             is_correcting: false,
         }
     }
@@ -101,7 +104,7 @@ impl Tally {
             return Ok(Ok(std::mem::replace(ran, Ok(Outcome::Succeeded))));
         };
         let (judged, unmet) =
-            if *outcome == Outcome::Succeeded { books.judge(tree, effects)? } else { (0, None) };
+            if *outcome == Outcome::Succeeded { books.judge(tree, effects)? } else { Default::default() };
         if unmet.is_some() != *is_withheld {
             return Ok(Err(Objection::Guard));
         } else if let Some(failure) = unmet {
@@ -117,15 +120,23 @@ impl Tally {
             call_bytes: call.text.len() as u64,
             outcomes: call.is_long_lived.into(),
             listed: listed.len() as u64,
-            registers: trail.usage.registers + judged,
             ..trail.usage
         };
+        judged.add_to(&mut usage);
         call.enclosed.inspect(|enclosed| enclosed.charge(outcome, &mut usage));
         let (mut weight, mut honest_weight) = self.table.weigh(&usage);
         if let Some(brought) = call.enclosed.and_then(|enclosed| self.opened.brought(&enclosed)) {
             let added = self.table.weigh(&brought).1.min(self.room / ENVELOPE_PARTS);
             (weight, honest_weight) = (weight + added, honest_weight + added);
             usage += brought;
+        }
+        let new_error = match &*outcome {
+            Outcome::Failed(error) if !self.errors.contains(error) => Some(error),
+            _ => None,
+        };
+        if let Some(added) = new_error.map(|error| weight::of_new_error(error)) {
+            honest_weight += added;
+            weight += if self.rules.bounds_failures { added } else { 0 };
         }
         if honest_weight > self.honest_room - self.honest_weight {
             return Ok(Err(Objection::TooHeavy(honest_weight)));
@@ -138,6 +149,7 @@ impl Tally {
         self.honest_weight += honest_weight;
         self.latest_weight = honest_weight;
         self.usage += usage;
+        self.errors.extend(new_error.cloned());
         call.enclosed.inspect(|enclosed| self.opened.take(enclosed));
         self.journal.push(call.signer, call.text, outcome, postings);
         if *outcome == Outcome::Succeeded {

@@ -204,7 +204,7 @@ impl State {
             inverse: self.inverse()?,
             definers: self.definers()?,
         };
-        let mut calls = Calls::new(logic, self.stored(conversion.as_ref()), block, u64::MAX)?;
+        let mut calls = Calls::new(logic, self.stored(conversion.as_ref()), self.params(), block, u64::MAX)?;
         calls.tally.trace = Some(Vec::new());
         Ok(calls.run_alone(Signer::Operators, call)?.ok().map(|outcome| match outcome {
             Outcome::Succeeded => {
@@ -261,7 +261,7 @@ impl State {
             inverse: self.inverse()?,
             definers: self.definers()?,
         };
-        let mut calls = Calls::new(logic, stored, block, u64::MAX)?;
+        let mut calls = Calls::new(logic, stored, self.params(), block, u64::MAX)?;
         Ok(match calls.run_alone(Signer::Operators, call)? {
             Ok(Outcome::Succeeded) => Ok(calls.finish()?.tree),
             Ok(Outcome::Failed(reason)) => Err(in_words(reason)),

@@ -170,8 +170,8 @@ impl<'a, R: Reach> View<'a, R> {
             return Err(Stopped::Halted(Halted::Building(register.name().to_owned())));
         }
         let books = self.reach.books().ok_or(Stopped::Strayed)?;
-        let (weight, answer) = books.answer(self.stored.tree, register, request)?;
-        self.trail.usage.registers += weight;
+        let (touched, answer) = books.answer(self.stored.tree, register, request)?;
+        touched.add_to(&mut self.trail.usage);
         Ok(answer)
     }
 

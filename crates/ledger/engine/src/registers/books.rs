@@ -10,16 +10,21 @@ use super::{
     gifts::pot_key,
     read::{ACCOUNT_BYTES, place},
 };
-use crate::{Fault, item::account_key, ledger::Body, weight};
+use crate::{
+    Fault,
+    item::account_key,
+    ledger::Body,
+    weight::{self, Part, Residence, Usage},
+};
 use foldhash::fast::RandomState;
 use rayon::prelude::*;
 use smallvec::SmallVec;
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, hash_map::Entry},
     ops::Bound::{Included, Unbounded},
 };
 use stepwise_state::{Range, Tree};
-use stepwise_types::reason::Reason;
+use stepwise_types::{Rules, reason::Reason};
 use stepwise_vm::{
     Failure, Ledger, Metered, PlaceRef, Record, Stop, WriteSet,
     abi::{Ask, Cell, Gift, Listed, Register, Request, read_short, write_short},
@@ -166,6 +171,27 @@ pub struct Books {
     listed: BTreeSet<Key>,
     /// The ids of their accounts, which may not be stored yet.
     ids: HashMap<Key, String, RandomState>,
+    /// Which registers may be on the disk.
+    residence: Residence,
+    /// For each cached register that calls have changed, about how many of its pages none has paid for. A block cannot
+    /// rewrite more pages than there are. It is absent under a protocol in which each cell pays for a page.
+    unpaid_pages: Option<HashMap<u8, u64, RandomState>>,
+}
+
+/// What some work on cells costs.
+#[derive(Clone, Copy, Default)]
+pub struct Touched {
+    weight: u64,
+    /// The pages that it may read from the disk.
+    cold_pages: u64,
+}
+
+impl Touched {
+    #[inline]
+    pub(crate) fn add_to(self, usage: &mut Usage) {
+        usage.registers += self.weight;
+        usage.cold_cells += self.cold_pages;
+    }
 }
 
 #[derive(Default)]
@@ -177,16 +203,45 @@ struct Line {
 }
 
 impl Books {
-    /// The weight of a call's effects, and its failure if a guard does not hold with its own changes added.
+    /// Those of a block with these rules, whose calls start from a state that lies so.
+    pub(crate) fn new(rules: &Rules, residence: Residence) -> Self {
+        Self { residence, unpaid_pages: rules.prices_cached_cells.then(HashMap::default), ..Self::default() }
+    }
+
+    /// The weight of a block's first change to a cell of this register.
+    fn first_change(&mut self, tree: &Tree, register: u8) -> Result<u64, Fault> {
+        let is_cached = !self.residence.is_on_disk(Part::Register(register));
+        let unpaid = match self.unpaid_pages.as_mut().filter(|_| is_cached).map(|it| it.entry(register)) {
+            None => u64::MAX,
+            Some(Entry::Occupied(pages)) => *pages.get(),
+            // Pages are over half full on average. Smaller ones take no more than their cells pay.
+            Some(Entry::Vacant(pages)) => {
+                let bytes = tree.totals_under(Range::Cells, &[register])?.bytes;
+                *pages.insert(1 + bytes / (Range::Cells.page_bytes() / 2))
+            }
+        };
+        Ok(if unpaid > 0 { weight::RANDOM_READ + weight::RANDOM_WRITE } else { weight::CELL_IN_PAID_PAGE })
+    }
+
+    /// What a read of one page of this register adds to [`Touched::cold_pages`].
     #[inline]
-    pub fn judge(&mut self, tree: &Tree, effects: &Effects) -> Result<(u64, Option<Failure>), Fault> {
-        let (mut weight, mut failure) = (0, None);
+    fn cold_page(&self, register: u8) -> u64 {
+        self.residence.is_on_disk(Part::Register(register)).into()
+    }
+
+    /// The cost of a call's effects, and its failure if a guard does not hold with its own changes added.
+    #[inline]
+    pub fn judge(&mut self, tree: &Tree, effects: &Effects) -> Result<(Touched, Option<Failure>), Fault> {
+        let (mut weight, mut cold_pages, mut failure) = (0, 0, None);
         for (effect, [key, amount, reason]) in effects.iter() {
             let is_first = self.cells.get(key).is_none_or(|line| line.added.is_none());
-            weight += weight::CELL_CHANGE + if is_first { weight::RANDOM_READ } else { 0 };
-            if matches!(effect, Effect::Add | Effect::List) {
-                weight += if is_first { weight::RANDOM_WRITE } else { 0 };
-            } else if failure.is_none() {
+            let is_change = matches!(effect, Effect::Add | Effect::List);
+            weight += weight::CELL_CHANGE;
+            if is_first {
+                weight += if is_change { self.first_change(tree, key[0])? } else { weight::RANDOM_READ };
+                cold_pages += self.cold_page(key[0]);
+            }
+            if !is_change && failure.is_none() {
                 let own = effects
                     .changes()
                     .find(|(_, [other, ..])| *other == key)
@@ -197,7 +252,7 @@ impl Books {
                 failure = (!holds).then(|| Failure::rejected(reason));
             }
         }
-        Ok((weight, failure))
+        Ok((Touched { weight, cold_pages }, failure))
     }
 
     /// Makes a call's changes.
@@ -205,6 +260,11 @@ impl Books {
     pub fn keep(&mut self, effects: &Effects) {
         for (effect, [key, amount, id]) in effects.changes() {
             let line = self.cells.entry(Key::from_slice(key)).or_default();
+            if line.added.is_none()
+                && let Some(unpaid) = self.unpaid_pages.as_mut().and_then(|it| it.get_mut(&key[0]))
+            {
+                *unpaid = unpaid.saturating_sub(1);
+            }
             line.added = Some(line.added.unwrap_or_default().wrapping_add(decode_amount(amount)));
             if effect == Effect::List && self.listed.insert(Key::from_slice(key)) {
                 let id = String::from_utf8_lossy(id).into_owned();
@@ -213,13 +273,13 @@ impl Books {
         }
     }
 
-    /// Answers a module's read, and gives its weight.
+    /// Answers a module's read, and gives its cost.
     pub fn answer(
         &mut self,
         tree: &Tree,
         register: &Register,
         request: Request<'_>,
-    ) -> Result<(u64, Option<Vec<u8>>), Fault> {
+    ) -> Result<(Touched, Option<Vec<u8>>), Fault> {
         let (start, mut weight) = ([&[register.number], request.key].concat(), weight::RANDOM_READ);
         let amount = match request.ask {
             Ask::Next(after) => return self.next(tree, register, &start, after),
@@ -239,7 +299,8 @@ impl Books {
                 count
             }
         };
-        Ok((weight, Some(amount.to_le_bytes().into())))
+        let touched = Touched { weight, cold_pages: self.cold_page(register.number) };
+        Ok((touched, Some(amount.to_le_bytes().into())))
     }
 
     fn next(
@@ -248,7 +309,7 @@ impl Books {
         index: &Register,
         start: &[u8],
         after: Option<Listed<'_>>,
-    ) -> Result<(u64, Option<Vec<u8>>), Fault> {
+    ) -> Result<(Touched, Option<Vec<u8>>), Fault> {
         let after = after.map(|Listed { key, place }| {
             [
                 &[index.number],
@@ -259,15 +320,16 @@ impl Books {
             ]
             .concat()
         });
-        let (mut from, mut weight) = (after.unwrap_or_default().max(start.to_vec()), 0);
+        let (mut from, mut touched) = (after.unwrap_or_default().max(start.to_vec()), Touched::default());
         // Each turn passes one cell that this block has removed.
         let cell = loop {
-            weight += 2 * weight::RANDOM_READ;
+            touched.weight += 2 * weight::RANDOM_READ;
+            touched.cold_pages += self.cold_page(index.number);
             let stored = tree.items(Range::Cells, &from).next().transpose()?.map(|(key, _)| key);
             let first =
                 stored.into_iter().chain(self.listed_from(&from).next().map(|key| key.to_vec())).min();
             match first.filter(|key| key.starts_with(start)) {
-                None => return Ok((weight, None)),
+                None => return Ok((touched, None)),
                 Some(key) if self.listed.contains(&key[..]) && self.amount(tree, &key)? == 0 => {
                     from = [&key[..], &[0]].concat()
                 }
@@ -281,7 +343,7 @@ impl Books {
         };
         Listed { key: &cell[1..][..index.key_bytes.into()], place: PlaceRef { account: &account, entry } }
             .write(&mut answer);
-        Ok((weight, Some(answer)))
+        Ok((touched, Some(answer)))
     }
 
     fn listed_from(&self, from: &[u8]) -> impl Iterator<Item = &Key> + use<'_> {

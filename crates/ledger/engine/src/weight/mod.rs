@@ -6,11 +6,13 @@
 
 mod limits;
 mod prices;
+mod residence;
 mod table;
 mod usage;
 
 pub use limits::Limits;
-pub use prices::PRICES;
+pub use prices::{PRICES, disk_prices};
+pub use residence::{Part, Residence};
 pub(crate) use table::Table;
 pub use usage::{Usage, least_of};
 
@@ -68,6 +70,10 @@ pub const MERGED_CELL: u64 = 400;
 /// A call's change to a cell, or its guard on one. The first in a block also weighs a random read, and a change a write.
 pub const CELL_CHANGE: u64 = 200;
 
+/// A block's first change to a cell, once its calls have paid for every page of that register: sorting it, and putting it
+/// in its page.
+pub const CELL_IN_PAID_PAGE: u64 = 1_500;
+
 /// Deleting some cells in a row, apart from their bytes.
 pub const DELETION: u64 = 64_000;
 
@@ -82,6 +88,13 @@ pub const SMALL_ACCOUNT: u64 = 4_000_000;
 
 /// What an entry counts towards [`SMALL_ACCOUNT`] before it is converted, besides twice its bytes.
 pub const TYPICAL_ENTRY: u64 = 1_000;
+
+/// A byte that every node keeps in memory for the [expiry window](stepwise_types::limits::EXPIRY_WINDOW). At the default
+/// capacity, blocks that hold nothing else leave 400 MB.
+const REMEMBERED_BYTE: u64 = 1_000;
+
+/// What a node keeps beside the text of an error.
+const ERROR_OVERHEAD_BYTES: u64 = 48;
 
 /// A plain transfer between two cold accounts, under protocol 1.
 pub const TYPICAL_TRANSACTION: u64 = 55_000;
@@ -105,6 +118,11 @@ impl State {
         let beside_calls = system.allowance(unit).saturating_add(system.block_weight.saturating_sub(calls));
         Ok(steps.saturating_add(self.params().step_weight) <= beside_calls.min(system.chunk_weight(unit)))
     }
+}
+
+/// The weight of an error that no earlier call of its block has had. Nodes keep each such text once, to answer clients.
+pub(crate) fn of_new_error(text: &str) -> u64 {
+    (text.len() as u64 + ERROR_OVERHEAD_BYTES) * REMEMBERED_BYTE
 }
 
 pub(crate) fn of_gas(gas: u64) -> u64 {

@@ -1,8 +1,8 @@
 //! The weight of a hundred of each thing that calls do.
 
-use super::Usage;
+use super::{Part, Usage};
 
-/// The honest table. `scripts/benchmarks/fit_weights.py` wrote the numbers. They are protocol 6's, so new ones need a new protocol.
+/// The honest table. `scripts/benchmarks/fit_weights.py` wrote the numbers. They are those of protocols 6 and 7, so new ones need a new protocol.
 pub const PRICES: Usage = Usage {
     calls: 966_000,
     signatures: 1_190_000,
@@ -23,18 +23,30 @@ pub const PRICES: Usage = Usage {
     outcomes: 5_470_000,
     payment_ids: 11_600_000,
     listed: 4_080_000,
-};
-
-/// What a ledger adds that is too large for memory. These follow from the minimum disk, and are not fitted: in half
-/// the budget of the default capacity, it makes 20,000 random reads or reads 300 MB.
-pub const DISK_PRICES: Usage = Usage {
-    entry_reads: 20_000_000,
-    read_bytes: 1_300,
-    folds: 20_000_000,
-    folded_bytes: 1_300,
-    registers: 5_000,
-    outcomes: 20_000_000,
-    payment_ids: 40_000_000,
-    listed: 20_000_000,
     ..Usage::NONE
 };
+
+/// In half the budget of the default capacity, the minimum disk makes 20,000 random reads or reads 300 MB.
+const DISK_READ: u64 = 20_000_000;
+const DISK_BYTE: u64 = 1_300;
+
+/// What a part of the ledger adds if it may be on the disk. These follow from the minimum disk, and are not fitted.
+pub fn disk_prices(part: Part) -> Usage {
+    match part {
+        Part::Entries => Usage {
+            entry_reads: DISK_READ,
+            read_bytes: DISK_BYTE,
+            folds: DISK_READ,
+            folded_bytes: DISK_BYTE,
+            ..Usage::NONE
+        },
+        Part::Register(_) => Usage { cold_cells: DISK_READ, ..Usage::NONE },
+        Part::Outcomes => Usage { outcomes: DISK_READ, ..Usage::NONE },
+        // A record's page is read when it is written, and again when it is deleted.
+        Part::PaymentIds => Usage { payment_ids: 2 * DISK_READ, ..Usage::NONE },
+        Part::Writes => Usage { listed: DISK_READ, ..Usage::NONE },
+    }
+}
+
+/// Protocol 6 takes every register to be on the disk, and all work on its cells for reads.
+pub const DISK_PRICE_OF_ALL_CELLS: Usage = Usage { registers: 5_000, ..Usage::NONE };

@@ -76,6 +76,8 @@ counters! {
     payment_ids,
     /// The records that were listed for a correction.
     listed,
+    /// The pages of cells that were read in registers which may be on the disk.
+    cold_cells,
 }
 
 impl Usage {

@@ -114,6 +114,35 @@ fn a_valid_block_holds_no_more_than_the_capacity() {
     assert!(proposal.applied.calls_weight <= limit);
 }
 
+/// Nodes keep each distinct error of the last hundred blocks in memory.
+#[test]
+fn the_errors_of_a_block_are_bounded_by_its_weight() {
+    const BLOCK_WEIGHT: u64 = 200 * STANDARD_TRANSFER;
+    // The bytes of its distinct errors, and its calls.
+    let block = |version, is_honest: bool, name: fn(usize) -> usize| {
+        let protocol = Protocol::numbered(version).unwrap();
+        let params = Params { protocol, block_weight: BLOCK_WEIGHT, ..*Chain::new(&[]).state.params() };
+        let mut chain = Chain::with_params(&accounts(2, 0), params);
+        let malformed = |index| serde_json::json!({format!("{:0>100}", name(index)): 1});
+        let flood = Vec::from_iter((0..1000).map(|index| chain.sign(&malformed(index))));
+        let draft = chain.state.draft().unwrap();
+        let draft = if is_honest { draft.within_limits() } else { draft };
+        let outcomes = chain.finalize(draft.propose(0, 0, Vec::new(), flood, &|| true).unwrap().block);
+        let errors = std::collections::BTreeSet::from_iter(outcomes.iter().map(|it| match it {
+            stepwise_types::Outcome::Failed(error) => error,
+            outcome => panic!("{outcome:?}"),
+        }));
+        (errors.iter().map(|it| it.len() as u64).sum::<u64>(), outcomes.len())
+    };
+    let (distinct, same): (fn(usize) -> usize, fn(usize) -> usize) = (|index| index, |_| 0);
+    let most = BLOCK_WEIGHT / 1000;
+    assert!(block(6, false, distinct).0 > most);
+    for (version, is_honest) in [(5, true), (6, true), (7, true), (7, false)] {
+        assert!((most / 4..most).contains(&block(version, is_honest, distinct).0), "protocol {version}");
+    }
+    assert!(block(7, false, same).1 + 10 > block(6, false, same).1, "a repeated error weighs nothing");
+}
+
 #[test]
 fn from_protocol_6_on_a_block_beyond_the_capacity_is_invalid() {
     for (version, most) in [(5, 400..=400), (6, 120..=134)] {

@@ -32,6 +32,7 @@ fn chain_under(protocol: Protocol) -> Chain {
         lead_blocks: 2,
         epoch_blocks: 1000,
         protocol,
+        cached_bytes: None,
     };
     Chain::with_params(&[&accounts(200, 200)[..], &bad].concat(), params)
 }

@@ -180,6 +180,30 @@ pub struct Payments {
     pub now: Flow,
     /// In the 10 blocks before the upgrade, from its enactment until 120 blocks after its migration.
     pub before: Option<Flow>,
+    /// What the calls of the last 10 blocks have weighed. Absent unless they took a tenth of their room.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub weight: Option<CallsWeight>,
+}
+
+/// The capacity for a chain's own calls, which may weigh more or less than standard transfers.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CallsWeight {
+    /// The standard transfers that a call has weighed, on average.
+    pub transfers_per_call: f64,
+    /// How many such calls a second the blocks hold.
+    pub capacity: u64,
+    /// Whether most of the blocks were full by weight.
+    pub are_blocks_full: bool,
+}
+
+impl std::fmt::Display for CallsWeight {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { transfers_per_call, capacity, .. } = self;
+        write!(
+            formatter,
+            "{capacity} a second of this chain's calls, which weigh {transfers_per_call:.1} transfers each"
+        )
+    }
 }
 
 /// Payments over a few blocks. The calls are the whole chain's, and the rest is about this node's clients.

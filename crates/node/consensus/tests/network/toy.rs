@@ -41,6 +41,7 @@ pub fn genesis(keys: &[Keys], block_time: Duration) -> Genesis {
             lead_blocks: 1,
             epoch_blocks: 1 << 40,
             protocol: stepwise_types::Protocol::FIRST,
+            cached_bytes: None,
         },
         member_keys: Vec::new(),
         held_calls: Default::default(),

@@ -8,6 +8,7 @@ mod head;
 mod jobs;
 mod news;
 mod shares;
+mod small_parts;
 mod warm;
 mod work;
 

@@ -7,6 +7,7 @@
 use super::{
     jobs::Jobs,
     shares::{SPARE_BYTES, Shares, rank},
+    small_parts::{self, Reading},
 };
 use crate::{
     chain::Chain,
@@ -64,6 +65,8 @@ struct Kept {
     /// The layout of the headers that are being loaded or have been, and the key to go on from.
     tiles: Option<(Layout, Option<Vec<u8>>)>,
     read_bytes: u64,
+    /// When the small parts of a large state are to be read again.
+    small_parts_due: Duration,
 }
 
 impl Warmth {
@@ -106,6 +109,7 @@ impl Warmth {
                 *self.until.lock() = Duration::ZERO;
                 warmed_for = upgrade;
             }
+            self.read_small_parts(&mut kept).await;
             let has_more = self.round(&mut kept, true).await;
             if self.env.host.elapsed() >= reserve_due {
                 self.touch_heap(RESERVE_BYTES).await;
@@ -156,6 +160,20 @@ impl Warmth {
         }
         self.give_way(kept, &shares).await;
         self.cache_files(kept, &files, &shares).await || has_time && self.load_tiles(kept, &shares).await
+    }
+
+    /// Reads them if that is due. A fault is for the block that needs those bytes.
+    async fn read_small_parts(&self, kept: &mut Kept) {
+        if self.env.host.elapsed() < kept.small_parts_due || self.state_bytes() < PIECE_BYTES {
+            return;
+        }
+        kept.small_parts_due = self.env.host.elapsed() + small_parts::PAUSE;
+        let life = self.life.clone();
+        let mut left = self.in_a_pause(move || Reading::of(&life.state()?).ok()).await;
+        while let Some(reading) = left.filter(|it| !it.is_done()) {
+            let life = self.life.clone();
+            left = self.in_a_pause(move || reading.advance(life.state()?.tree(), PIECE_BYTES).ok()).await;
+        }
     }
 
     /// Takes from the heap what the files need.

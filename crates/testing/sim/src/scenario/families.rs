@@ -191,6 +191,15 @@ impl Scenario {
         scenario
     }
 
+    /// [`Self::jobs`] or [`Self::envelopes`] on a ledger that starts within the page cache and outgrows it, is beyond it
+    /// with some parts that are still cached, or has none cached.
+    pub fn beyond_cache(seed: u64) -> Self {
+        let mut scenario = if seed.is_multiple_of(2) { Self::jobs(seed) } else { Self::envelopes(seed / 2) };
+        // The first module and its ledger have under 200 KiB, and each upload adds as much.
+        scenario.params.cached_bytes = Some([256 << 10, 32 << 10, 0][seed as usize % 3]);
+        scenario
+    }
+
     /// A small ledger whose roster changes, while any number of validators lose their memory and their disks.
     pub fn disasters(seed: u64) -> Self {
         let (random, usual) = (&mut generator(seed, 1), Self::migration(seed));

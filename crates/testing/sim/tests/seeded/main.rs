@@ -1,5 +1,6 @@
 //! Seeded runs, and tests of the checkers that judge them.
 
+mod beyond_cache;
 mod block_times;
 mod checkers;
 mod churn;

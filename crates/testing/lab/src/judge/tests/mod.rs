@@ -38,6 +38,7 @@ const PARAMS: Params = Params {
     lead_blocks: 2,
     epoch_blocks: 1 << 40,
     protocol: stepwise_types::Protocol::FIRST,
+    cached_bytes: None,
 };
 
 /// Five blocks on two nodes. The upgrade is enacted at 3, and its migration finishes at 4.
