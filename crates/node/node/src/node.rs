@@ -329,6 +329,11 @@ impl Node {
         self.0.work.of(height)
     }
 
+    /// What the calls of the latest blocks have weighed, if there were enough to tell.
+    pub fn calls_weight(&self) -> Option<stepwise_types::api::CallsWeight> {
+        self.0.work.calls_weight(self.params().block_time())
+    }
+
     /// The time that this node spent on the last block that it has stored.
     pub fn latest_work(&self) -> Option<Work> {
         self.0.work.latest()

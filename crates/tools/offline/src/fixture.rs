@@ -172,6 +172,11 @@ impl Chain {
         Self::on(ledger(), Options::default(), params(BLOCK_TIME))
     }
 
+    /// One whose founders have chosen other terms.
+    pub fn with_params(choose: impl FnOnce(Params) -> Params) -> Self {
+        Self::on(ledger(), Options::default(), choose(params(BLOCK_TIME)))
+    }
+
     /// A quiet chain without accounts, under any code.
     pub fn of_code(code: &[u8]) -> Self {
         let (root, members) = (tempfile::tempdir().unwrap(), ledger());

@@ -54,7 +54,7 @@ pub use migrate::{
     totals::{AssetChange, Money, Total, Totals},
 };
 pub use rehearse::{
-    BlockCost, DEFAULT_BLOCK_TIME, DiskOutlook, NamedDisk, OnDisk, Outcomes, Reads, Rehearsal,
+    BlockCost, DEFAULT_BLOCK_TIME, DiskOutlook, Fit, Growth, NamedDisk, OnDisk, Outcomes, Reads, Rehearsal,
     RehearseOptions, Returned, TrialOutlook, Wait, Writes, rehearse, unchecked_return,
 };
 pub use verify::{

@@ -134,7 +134,7 @@ fn the_errors_of_a_block_are_bounded_by_its_weight() {
         }));
         (errors.iter().map(|it| it.len() as u64).sum::<u64>(), outcomes.len())
     };
-    let (distinct, same): (fn(usize) -> usize, fn(usize) -> usize) = (|index| index, |_| 0);
+    let (distinct, same) = (|index| index, |_| 0);
     let most = BLOCK_WEIGHT / 1000;
     assert!(block(6, false, distinct).0 > most);
     for (version, is_honest) in [(5, true), (6, true), (7, true), (7, false)] {

@@ -188,8 +188,8 @@ pub struct Payments {
 /// The capacity for a chain's own calls, which may weigh more or less than standard transfers.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CallsWeight {
-    /// The standard transfers that a call has weighed, on average.
-    pub transfers_per_call: f64,
+    /// What a call has weighed, on average. A standard transfer weighs 100,000.
+    pub per_call: u64,
     /// How many such calls a second the blocks hold.
     pub capacity: u64,
     /// Whether most of the blocks were full by weight.
@@ -198,10 +198,13 @@ pub struct CallsWeight {
 
 impl std::fmt::Display for CallsWeight {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { transfers_per_call, capacity, .. } = self;
+        let Self { per_call, capacity, .. } = self;
+        let tenths = per_call / (crate::capacity::STANDARD_TRANSFER / 10);
         write!(
             formatter,
-            "{capacity} a second of this chain's calls, which weigh {transfers_per_call:.1} transfers each"
+            "{capacity} a second of this chain's calls, which weigh {}.{} transfers each",
+            tenths / 10,
+            tenths % 10
         )
     }
 }

@@ -68,6 +68,7 @@ impl Commits {
         self.work.set_storing(Some(state.height()));
         let limit = state.system().call_limit(state.last_params().block_time_ms);
         self.work.set_load(super::gauge::Load { weight: commit.applied.calls_weight, limit });
+        self.work.note_weight(commit.applied);
         self.life.commit(state);
     }
 

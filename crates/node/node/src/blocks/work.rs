@@ -3,12 +3,20 @@
 use super::gauge::{Gauge, Load};
 use crate::life::Life;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+use stepwise_engine::Applied;
 use stepwise_producer::Work;
-use stepwise_types::Height;
+use stepwise_types::{Height, api::CallsWeight};
 
 /// The blocks whose [`Work`] is remembered.
 const WORK_BLOCKS: usize = 10_000;
+
+/// The blocks that a [`CallsWeight`] covers.
+const WEIGHED_BLOCKS: usize = 10;
 
 pub struct WorkLog {
     life: Arc<Life>,
@@ -25,6 +33,16 @@ struct Log {
     /// That block's, or the last one's.
     load: Load,
     gauge: Gauge,
+    /// The latest first.
+    weighed: VecDeque<Weighed>,
+}
+
+/// One block's calls, their weight and their room.
+struct Weighed {
+    calls: u64,
+    weight: u64,
+    room: u64,
+    is_full: bool,
 }
 
 impl WorkLog {
@@ -40,6 +58,28 @@ impl WorkLog {
     /// Notes how full the block is whose state is being written.
     pub(super) fn set_load(&self, load: Load) {
         self.log.lock().load = load;
+    }
+
+    /// Notes what a final block's calls have weighed.
+    pub(super) fn note_weight(&self, applied: &Applied) {
+        let (calls, weight, room) = (applied.calls(), applied.calls_weight, applied.calls_room);
+        let mut log = self.log.lock();
+        log.weighed.push_front(Weighed { calls, weight, room, is_full: applied.is_full() });
+        log.weighed.truncate(WEIGHED_BLOCKS);
+    }
+
+    /// What the calls of the latest blocks have weighed, if they took a tenth of their room. Fewer calls share less, and so
+    /// weigh more each.
+    pub fn calls_weight(&self, block_time: Duration) -> Option<CallsWeight> {
+        let log = self.log.lock();
+        let sum = |of: fn(&Weighed) -> u64| log.weighed.iter().map(|it| u128::from(of(it))).sum::<u128>();
+        let (calls, weight, room) = (sum(|it| it.calls), sum(|it| it.weight), sum(|it| it.room));
+        let milliseconds = block_time.as_millis().max(1) * log.weighed.len() as u128;
+        (calls > 0 && 10 * weight > room).then(|| CallsWeight {
+            per_call: (weight / calls) as u64,
+            capacity: (1000 * calls * room / weight / milliseconds) as u64,
+            are_blocks_full: 2 * log.weighed.iter().filter(|it| it.is_full).count() > log.weighed.len(),
+        })
     }
 
     /// The capacity that this machine carries, once its blocks have been busy enough to tell.

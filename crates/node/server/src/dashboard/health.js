@@ -39,6 +39,7 @@ function convertedAhead({ items, saved_items, total_items, bytes }) {
 
 export function showChain(status) {
   const held = status.held_calls;
+  const weight = status.payments?.weight;
   fill("chain-facts", facts([
     ["Height", count(status.height)],
     ["State root", hash(status.state_root)],
@@ -48,6 +49,7 @@ export function showChain(status) {
     ["Protocol", status.protocol],
     ["Block time", `${count(status.block_time_ms)} ms, with a budget of ${count(status.budget_ms)} ms`],
     ["Capacity", status.capacity && `${count(status.capacity)} transfers a second`],
+    ["For its own calls", weight && `${count(weight.capacity)} a second, at ${(weight.per_call / 100_000).toFixed(1)} transfers each`],
     ["Machines", status.machines && machines(status.machines)],
     ["Chain id", hash(status.chain_id)],
     ["Calls suspended", held && `${held.all ? "all" : held.kinds.join(", ")}, since height ${count(held.since)}`],

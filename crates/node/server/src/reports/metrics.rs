@@ -278,7 +278,7 @@ fn register_governance(registry: &mut Registry, status: &Status) {
     );
 }
 
-fn register_payments(registry: &mut Registry, Payments { now, before }: &Payments) {
+fn register_payments(registry: &mut Registry, Payments { now, before, .. }: &Payments) {
     let mut register = |name: &str, help: &str, figure: fn(&Flow) -> Option<f64>| {
         let family: Family<_, Gauge<f64, AtomicU64>> = Family::default();
         for (period, flow) in [("now", Some(now)), ("before", before.as_ref())] {

@@ -130,7 +130,8 @@ pub async fn follow(app: &App) {
         tallies.retain(|tally| tally.height + FLOW_BLOCKS > height);
         let overdue = waiting.values().map(|(since, _)| since.elapsed()).filter(|age| *age > block_time);
         let now = flow(tallies.make_contiguous(), overdue.collect());
-        *app.payments.latest.lock() = api::Payments { now, before: before.and_then(|(_, flow)| flow) };
+        let (before, weight) = (before.and_then(|(_, flow)| flow), app.node.calls_weight());
+        *app.payments.latest.lock() = api::Payments { now, before, weight };
     }
 }
 

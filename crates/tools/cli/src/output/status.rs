@@ -25,6 +25,7 @@ pub fn status(status: &Status) -> String {
     if let Some(payments) = &status.payments {
         rows.push(row("payments", flow(&payments.now)));
         rows.extend(payments.before.as_ref().map(|before| row("  before", flow(before))));
+        rows.extend(payments.weight.map(|weight| row("  room for", weight)));
     }
     rows.extend(status.provisional.map(|it| row("provisional", it)));
     rows.extend(migration(&status.migration));

@@ -10,8 +10,11 @@ use crate::{
     traffic::{self, OwnTraffic, SAMPLE_ACCOUNTS, Traffic, Typical, script::Step},
 };
 use rayon::prelude::*;
-use std::{collections::BTreeMap, sync::Arc};
-use stepwise_engine::{State, all_signed};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+use stepwise_engine::{State, all_signed, weight::Usage};
 use stepwise_types::{Hash, Height, Nonce, PublicKey, SecretKey, Transaction, limits::EXPIRY_WINDOW};
 
 /// The sample takes whole blocks until it has this many calls, which is about one block of standard traffic.
@@ -33,6 +36,7 @@ pub struct Calls {
     /// In order. The chain runs nobody else's calls.
     members: Arc<[PublicKey]>,
     sample: Sample,
+    arrivals: Arrivals,
     /// The members' calls of a script, each with the block that it arrives for.
     scripted: Vec<(Height, Transaction)>,
 }
@@ -45,6 +49,27 @@ pub struct Sample {
     pub recorded: u64,
     /// The recorded calls, in all blocks that were read, whose signer is no member in the snapshot.
     pub of_strangers: u64,
+}
+
+/// All of the traffic so far, apart from a script.
+#[derive(Clone, Copy, Default)]
+pub struct Arrivals {
+    pub blocks: u64,
+    pub calls: u64,
+    /// What their members' signatures, long lives and payment ids would add on a chain. A rehearsal sends each call alone.
+    pub forms: Usage,
+}
+
+/// What the forms of one recorded block's calls have cost.
+fn forms_of(sent: &[Transaction]) -> Usage {
+    let envelopes = BTreeSet::from_iter(sent.iter().filter_map(|it| it.envelope().map(Arc::as_ptr)));
+    let alone = sent.iter().filter(|it| it.envelope().is_none()).count();
+    Usage {
+        signatures: (envelopes.len() + alone) as u64,
+        outcomes: sent.iter().filter(|it| it.starts.is_some() && it.payment_key().is_none()).count() as u64,
+        payment_ids: BTreeSet::from_iter(sent.iter().filter_map(Transaction::payment_key)).len() as u64,
+        ..Usage::NONE
+    }
 }
 
 impl Calls {
@@ -84,6 +109,7 @@ impl Calls {
             salt: state.header().hash(),
             members,
             sample: Sample::default(),
+            arrivals: Arrivals::default(),
             scripted: Vec::new(),
         })
     }
@@ -111,6 +137,7 @@ impl Calls {
                 let mut sent = block.body.transactions;
                 let strangers = sent.extract_if(.., |it| self.members.binary_search(&it.signer).is_err());
                 self.sample.of_strangers += strangers.count() as u64;
+                self.arrivals.forms += forms_of(&sent);
                 sent.into_iter().map(|sent| (sent.signer, sent.call)).collect()
             }
             (None, synthetic) => {
@@ -118,9 +145,39 @@ impl Calls {
                 let Some(traffic) = synthetic else { return Ok(Vec::new()) };
                 let due = self.owed + self.per_block;
                 self.owed = due % 1000;
+                self.arrivals.forms.signatures += due / 1000;
                 (0..due / 1000).map(|_| traffic()).collect()
             }
         };
+        self.arrivals.blocks += 1;
+        self.arrivals.calls += calls.len() as u64;
+        let calls = self.unsigned(calls, height);
+        if self.sample.calls.len() < SAMPLE_CALLS {
+            self.sample.calls.extend_from_slice(&calls);
+            self.sample.recorded += if self.recorded.is_some() { calls.len() as u64 } else { 0 };
+        }
+        Ok(calls)
+    }
+
+    pub fn arrivals(&self) -> Arrivals {
+        self.arrivals
+    }
+
+    /// As many calls for block `height` as a block has had on average. Once the traffic has ended, they repeat its first.
+    pub fn usual_block(&mut self, height: Height) -> Result<Vec<Transaction>, Error> {
+        let mut calls = Vec::new();
+        let usual = |Arrivals { blocks, calls, .. }| calls.div_ceil(blocks.max(1)).max(1) as usize;
+        while (self.recorded.is_some() || self.synthetic.is_some()) && calls.len() < usual(self.arrivals) {
+            calls.extend(self.of_traffic(height)?);
+        }
+        let lacking = usual(self.arrivals).saturating_sub(calls.len());
+        let repeats =
+            Vec::from_iter(self.sample.calls.iter().take(lacking).map(|it| (it.signer, it.call.clone())));
+        calls.extend(self.unsigned(repeats, height));
+        Ok(calls)
+    }
+
+    fn unsigned(&mut self, calls: Vec<(PublicKey, String)>, height: Height) -> Vec<Transaction> {
         let unsigned = |(signer, call)| {
             self.sent += 1;
             let nonce = Hash::of_parts(&[&self.salt.0, &self.sent.to_be_bytes()]).0;
@@ -128,12 +185,7 @@ impl Calls {
                 (Nonce(*nonce.first_chunk().expect("a hash is longer")), height + EXPIRY_WINDOW / 2);
             Transaction::unsigned(signer, expires, nonce, call)
         };
-        let calls = Vec::from_iter(calls.into_iter().map(unsigned));
-        if self.sample.calls.len() < SAMPLE_CALLS {
-            self.sample.calls.extend_from_slice(&calls);
-            self.sample.recorded += if self.recorded.is_some() { calls.len() as u64 } else { 0 };
-        }
-        Ok(calls)
+        calls.into_iter().map(unsigned).collect()
     }
 
     /// The sample, fit for block `height`. A short rehearsal may have ended before the calls came, so this reads on.
@@ -143,6 +195,7 @@ impl Calls {
         {
             self.of_traffic(height)?;
         }
+        self.sample.calls.iter_mut().for_each(|call| call.expires = height + EXPIRY_WINDOW / 2);
         Ok(self.sample)
     }
 }

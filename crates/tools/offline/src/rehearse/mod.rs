@@ -2,6 +2,7 @@
 
 mod calls;
 mod disk;
+mod fit;
 mod machine;
 mod outlook;
 mod pool;
@@ -16,6 +17,7 @@ mod way_back;
 
 pub(crate) use calls::{check_twins, twins};
 pub use disk::{DiskOutlook, NamedDisk, OnDisk};
+pub use fit::{Fit, Growth};
 pub use report::{BlockCost, Outcomes, Reads, Rehearsal, Writes};
 pub use scheduled::Scheduled;
 pub use trial::TrialOutlook;
@@ -62,7 +64,8 @@ use stepwise_chain::{History, Retention, Snapshot, Source};
 use stepwise_engine::State;
 use stepwise_state::{Store, TOLERATED_PERCENT, Writing};
 use stepwise_types::{
-    Genesis, Header, Params, Phase, Transaction,
+    Genesis, Header, Params, Phase, Protocol, Transaction,
+    capacity::DEFAULT_CORES,
     governance::{Ceiling, Mode},
 };
 use validator::{Peaks, Validator, unpacked_bytes};
@@ -181,8 +184,13 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     };
     // If the blocks fail, so does the comparison, and theirs is the cause.
     let (built, ran) = beside(|| Ok(compare()), || Ok(run()))?;
-    let ((Live { last, supplies, costs, sample, mut pool, peaks, slots, returned }, mut review), built) =
-        (ran?, built?);
+    let (
+        (
+            Live { last, supplies, costs, sample, mut pool, peaks, slots, fit, later_blocks, returned },
+            mut review,
+        ),
+        built,
+    ) = (ran?, built?);
     let were_kept = compare::keeps_invariants(&comparison.changes);
     let (Sample { recorded, of_strangers, .. }, sampled) = (&sample, sample.calls.len() as u64);
     let mut outcomes = Outcomes { sampled, recorded: *recorded, compared: 0, of_strangers: *of_strangers };
@@ -201,14 +209,8 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
             accepted;
         !accepted
     });
-    let Offline { conversion, at_finish, disagreement } = run_offline(
-        &before,
-        rules,
-        (&last, pool.scheduled.blocks),
-        &history,
-        built,
-        (&mut comparison, were_kept),
-    )?;
+    let Offline { conversion, at_finish, disagreement } =
+        run_offline(&before, rules, (&last, later_blocks), &history, built, (&mut comparison, were_kept))?;
     let ends = [&Supplies::of(old)?, &supplies];
     let money = at_finish
         .map(|after| Money::between(Totals { before: conversion.totals.after.clone(), after }, ends));
@@ -224,6 +226,9 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let demands = Vec::from_iter(slots.iter().map(|slot| slot.demand));
     let disk = DiskOutlook::of(&demands, peaks.staged_bytes, old.tree(), params.block_time(), options.disk);
     let kinds = kinds.chain(disk.problem().map(|it| (disk::SLOW_DISK.into(), it)));
+    let crowded = fit.as_ref().and_then(|fit| fit.problem().or_else(|| fit::undrained(pool.backlog())));
+    let kinds = kinds.chain(crowded.map(|it| (fit::OVER_CAPACITY.into(), it)));
+    let kinds = kinds.chain(fit::queued(&slots).map(|it| (fit::QUEUED_PAYMENTS.into(), it)));
     let unaccepted =
         Vec::from_iter(kinds.filter_map(|(kind, it)| (!comparison.count(kind, 1)).then_some(it)));
 
@@ -240,6 +245,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         passed: false,
         problems: Vec::new(),
         warnings: (warnings.into_iter().chain(untried).chain(comparison.warnings()))
+            .chain(fit.as_ref().and_then(Fit::warning))
             .chain(outcomes.warnings())
             .chain(played.warnings())
             .chain(overruled.as_ref().and_then(Overruled::warning))
@@ -272,6 +278,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         longest_wait: pool.waits.longest,
         writes: pool.writes,
         scheduled: pool.scheduled,
+        fit,
         reads: Reads {
             checked: comparison.checked,
             wrong: comparison.answers.count,
@@ -364,10 +371,23 @@ fn params(state: &State, options: &RehearseOptions, threads: NonZeroUsize) -> Re
     match options.block_time.or((!is_adopted).then_some(DEFAULT_BLOCK_TIME)) {
         None => Ok(Params { block_weight: state.system().block_weight, ..*state.params() }),
         Some(time) if (Duration::from_millis(50)..=Duration::from_secs(60)).contains(&time) => {
-            Ok(Params::for_devnet(time, threads.get() as u64))
+            let Params { protocol, cached_bytes, .. } = *state.params();
+            let protocol = if is_adopted { protocol } else { Protocol::newest() };
+            Ok(Params { protocol, cached_bytes, ..Params::for_devnet(time, threads.get() as u64) })
         }
         Some(_) => Err(Error::Refused("the block time must be from 50ms to 60s".to_owned())),
     }
+}
+
+/// The capacity that the traffic must fit. A genesis folder gets the default, unless the caller names its validators' cores.
+fn capacity(snapshot: &Snapshot, options: &RehearseOptions, params: &Params) -> u64 {
+    if snapshot.genesis().validators.is_empty() {
+        let cores = options.threads.map_or(DEFAULT_CORES, |threads| threads.get() as u64);
+        return Params::for_devnet(params.block_time(), cores).capacity();
+    }
+    let state = snapshot.state();
+    let coming = state.system().capacity.change.as_ref().filter(|it| it.is_pending());
+    coming.map_or(u64::MAX, |it| it.to.capacity).min(state.capacity())
 }
 
 /// What the blocks of a rehearsal left.
@@ -379,6 +399,9 @@ struct Live {
     pool: Pool,
     peaks: Peaks,
     slots: Vec<Slot>,
+    fit: Option<Fit>,
+    /// The blocks that followed `last`.
+    later_blocks: u64,
     returned: Option<Returned>,
 }
 
@@ -419,6 +442,13 @@ fn run_live(
         if last.migration.phase != Phase::Migrating && is_over {
             let supplies = Supplies::of(&validator.state)?;
             scheduled::run(&mut validator, &mut calls, &cores, options.real_time)?;
+            let (mut later_blocks, mut fit) = (validator.pool.scheduled.blocks, None);
+            if !last.migration.phase.is_open() {
+                later_blocks += fit::drain(&mut validator, &mut calls, &cores, options.real_time)?;
+                fit = cores.install(|| {
+                    Fit::of(&validator.state, &mut calls, capacity(snapshot, options, &params))
+                })?;
+            }
             let (pool, peaks, slots) =
                 (take(&mut validator.pool), take(&mut validator.peaks), take(&mut validator.slots));
             let lead = validator.lead.take();
@@ -433,6 +463,8 @@ fn run_live(
                 pool,
                 peaks,
                 slots,
+                fit,
+                later_blocks,
                 returned,
             });
         }

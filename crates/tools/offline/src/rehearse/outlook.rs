@@ -30,6 +30,9 @@ pub struct Slot {
     /// Those that it ran, and how many such calls its limit holds.
     pub ran: u32,
     pub limit: Option<u64>,
+    /// Whether it was full by weight, and the calls that still waited for room.
+    pub is_full: bool,
+    pub backlog: u64,
     /// The time of its staging and its steps.
     pub converting: Duration,
     /// The rest of its time.
@@ -140,6 +143,8 @@ mod tests {
                 arriving: 20_000,
                 ran: 20_000,
                 limit: Some(40_000),
+                is_full: false,
+                backlog: 0,
                 converting,
                 calls,
                 demand: Default::default(),

@@ -49,6 +49,11 @@ impl Pool {
         ))
     }
 
+    /// The calls that wait for room in a block.
+    pub fn backlog(&self) -> u64 {
+        self.waiting.iter().map(|calls| calls.len() as u64).sum()
+    }
+
     /// The oldest calls, up to `most_bytes`.
     pub fn offer(&self, most_bytes: usize) -> Vec<Transaction> {
         let mut bytes = 0;
@@ -93,8 +98,7 @@ impl Pool {
                 calls.extract_if(.., |call| set_aside.contains(&call.id(chain_id))).count() as u64;
         }
         self.waits.follow(state);
-        let pending = self.waiting.iter().chain([&self.waits.held_back]);
-        self.writes.pending = pending.map(|calls| calls.len() as u64).sum();
+        self.writes.pending = self.backlog() + self.waits.held_back.len() as u64;
         Ok(())
     }
 }

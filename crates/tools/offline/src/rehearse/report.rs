@@ -69,6 +69,8 @@ pub struct Rehearsal {
     pub writes: Writes,
     /// What became of the scheduled ones.
     pub scheduled: super::Scheduled,
+    /// What the traffic weighs after the upgrade. Null if there was none, or the migration did not finish.
+    pub fit: Option<super::Fit>,
     /// How the old and the new logic's answers compare.
     pub reads: Reads,
     /// The calls that both were to run.
@@ -306,6 +308,7 @@ impl fmt::Display for Rehearsal {
             f,
             "  writes       {submitted} sent: {finalized} final ({failed} failed), {refused} refused, {pending} pending"
         )?;
+        self.fit.iter().try_for_each(|fit| write!(f, "{fit}"))?;
         self.scheduled.fmt(f)?;
         let [checked, wrong, refused] =
             [self.reads.checked, self.reads.wrong, self.reads.refused].map(HumanCount);

@@ -134,15 +134,17 @@ impl Validator {
         let Made { block, applied, set_aside, work, staging } =
             self.make(&parent, self.pool.offer(parent.rules().max_transactions_bytes), is_real_time)?;
         let (header, folds) = (&block.header, Logic::of_next_block(&parent)?.folds());
+        self.pool.settle(&block, &applied, set_aside)?;
         self.slots.push(Slot {
             arriving: arrived,
             ran: applied.receipts.len() as u32,
             limit: (parent.limits().calls * applied.receipts.len() as u64).checked_div(applied.calls_weight),
+            is_full: applied.is_full(),
+            backlog: self.pool.backlog(),
             converting: staging + work.sweep,
             calls: work.total() - work.sweep,
             demand: Demand::of(&block, [&parent, &applied.state], folds)?,
         });
-        self.pool.settle(&block, &applied, set_aside)?;
 
         let bytes = block.body.transactions.iter().map(|it| it.encoded_size() as u64).sum();
         self.peaks.block_bytes = self.peaks.block_bytes.max(bytes);

@@ -12,6 +12,9 @@ const JUDGED_BLOCKS: usize = 10;
 /// How long a record may wait for its scheduled call without a notice.
 const OVERDUE_MS: u64 = 600_000;
 
+/// If a call weighs more than this, blocks fill well short of the capacity.
+const HEAVY_CALL: u64 = stepwise_types::capacity::STANDARD_TRANSFER / 2 * 3;
+
 const REPAIR: &str = "Give the output of `stepwise upgrade parked` to the module's author, \
     and enact the corrected module as a repair (docs/upgrade/drill.md).";
 
@@ -121,7 +124,7 @@ impl Chain<'_> {
     /// Some calls always fail, so only a rise across an upgrade counts.
     fn failing(&self) -> Option<Finding> {
         let percent = |flow: &Flow| 100.0 * flow.failed_per_block / flow.calls_per_block.max(1.0);
-        let Payments { now, before } = self.status.payments?;
+        let Payments { now, before, .. } = self.status.payments?;
         let (now, before) = (percent(&now), percent(&before?));
         (now > 2.0 * before + 25.0).then(|| {
             Kind::CallsFail
@@ -149,7 +152,7 @@ impl Chain<'_> {
     }
 
     fn slowed(&self) -> Option<Finding> {
-        let Payments { now, before } = self.status.payments?;
+        let Payments { now, before, weight } = self.status.payments?;
         let usual_wait = before.and_then(|before| before.wait_ms).unwrap_or(0);
         let waits = now.wait_ms > Some((3 * self.status.block_time_ms + 1000).max(2 * usual_wait));
         let refused = now.refused_per_block.unwrap_or(0.0);
@@ -157,16 +160,21 @@ impl Chain<'_> {
         let sweep_takes_room = self.status.migration.limited_by != Some(LimitedBy::Ceiling)
             && before.is_none_or(|before| now.calls_per_block < before.calls_per_block);
         let held_back = now.held_back.unwrap_or(0);
+        let full = weight.filter(|it| it.are_blocks_full);
+        let are_heavy = full.is_some_and(|it| it.per_call > HEAVY_CALL);
+        let full = full.map(|it| format!(" Blocks are full by weight: they hold {it}.")).unwrap_or_default();
         (waits || refused_percent > 5.0).then(|| {
             let own =
                 format!("This node refuses {refused_percent:.0}% of calls, and holds back {held_back}.");
-            Kind::PaymentsSlowed.because(format!("{} {own}", words::payments(self.status))).then(
+            Kind::PaymentsSlowed.because(format!("{} {own}{full}", words::payments(self.status))).then(
                 match self.status.migration.progress.phase {
                     _ if self.status.held_calls.is_some() => "Calls that the operators suspend wait until `stepwise upgrade lift`.",
                     _ if self.status.node.slow_witness_ms().is_some() => "This validator's witness is slow. Mend that first.",
                     _ if self.status.migration.payments_limited_because.is_some() => "Give the validators' disks more reads a second. Each account is read once, so this eases as the sweep goes on.",
+                    Phase::Migrating if are_heavy => "Calls weigh more while they convert accounts, and a slower sweep makes that last. Lift any ceiling with `stepwise upgrade pace`, or raise `stepwise upgrade capacity` if the machines carry more.",
                     Phase::Migrating if sweep_takes_room => "Slow the sweep with `stepwise upgrade pace`, or stop it with `stepwise upgrade pause`.",
                     _ if self.come_slowly() => "Blocks come too slowly, so validators are the cause. Ask each operator whether their node says \"Slow witness\" or \"Slow\".",
+                    _ if are_heavy => "The calls' weight is the cause. Raise `stepwise upgrade capacity` if the machines carry more, or have members put many calls under each payment id.",
                     _ => "If all validators vote, members send more than blocks hold. The `pool` in `stepwise --json status` names the busiest.",
                 },
             )

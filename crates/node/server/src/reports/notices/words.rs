@@ -40,7 +40,7 @@ pub fn finish(status: &Status) -> String {
 }
 
 pub fn payments(status: &Status) -> String {
-    let Payments { now, before } = status.payments.unwrap_or_default();
+    let Payments { now, before, .. } = status.payments.unwrap_or_default();
     let before = before.as_ref().map(|before| format!("; before the upgrade, {}", flow(before)));
     format!("Blocks hold {}{}.", flow(&now), before.unwrap_or_default())
 }
