@@ -99,6 +99,15 @@ pub enum Rejection {
     /// The member has given its payment id to other calls.
     #[error("other calls have run under this payment id, so none of these will")]
     PaymentIdReused,
+    /// The payment id is that of a later envelope of the member's list, and the nonce lacks that list's mark.
+    #[error("this payment id belongs to the file that has the id before its `#`; choose another")]
+    PaymentIdOfList,
+    /// It is a repeat, and could run again once the record of its payment id has gone.
+    #[error(
+        "calls have run under this payment id, and its record may end before this copy expires; \
+         ask /v1/payment-ids for their outcomes, and send this copy nowhere"
+    )]
+    OutlivesRecord,
     /// The signer is not a member.
     #[error("{0} is not a member key")]
     NotMember(PublicKey),

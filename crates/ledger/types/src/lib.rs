@@ -24,6 +24,7 @@ pub mod lag;
 pub mod limits;
 mod member_keys;
 mod names;
+pub mod payment_list;
 mod position;
 pub mod postings;
 mod progress;

@@ -127,13 +127,15 @@ fn rejected(rejection: Rejection) -> Problem {
         Rejection::TooLarge => Cause::TooLarge,
         Rejection::Expired { .. } => Cause::Expired,
         Rejection::NotStarted { .. } => Cause::NotYet,
-        Rejection::TooEarly { .. } | Rejection::BadLife | Rejection::NoLongLives | Rejection::PaymentLife => {
-            Cause::ExpiryTooFar
-        }
+        Rejection::TooEarly { .. }
+        | Rejection::BadLife
+        | Rejection::NoLongLives
+        | Rejection::PaymentLife
+        | Rejection::OutlivesRecord => Cause::ExpiryTooFar,
         Rejection::NotMember(_) | Rejection::NotItsKey { .. } => Cause::NotMember,
         Rejection::BadSignature => Cause::BadSignature,
         Rejection::Malformed(_) | Rejection::NoEnvelopes => Cause::BadCall,
-        Rejection::PaymentIdReused => Cause::PaymentIdReused,
+        Rejection::PaymentIdReused | Rejection::PaymentIdOfList => Cause::PaymentIdReused,
     };
     Problem::new(cause, rejection)
 }

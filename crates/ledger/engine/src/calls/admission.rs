@@ -70,7 +70,8 @@ impl State {
             let Ok(checked) = verdict else { return Ok(verdict) };
             let flaw = flaws.next().expect("one for each signed call");
             // Only who holds the member's key learns of its payment ids.
-            Ok(match self.reuses_payment_id(&checked)?.then_some(Rejection::PaymentIdReused).or(flaw) {
+            let intrusion = self.intrudes_on_list(&checked)?.then_some(Rejection::PaymentIdOfList);
+            Ok(match self.flaw_of_payment_id(&checked)?.or(intrusion).or(flaw) {
                 None => Ok(checked),
                 Some(rejection) => Err(Rejected { rejection, transaction: checked.transaction.into() }),
             })
@@ -83,9 +84,9 @@ impl State {
     pub fn flaw_before_signing(&self, calls: &[Transaction]) -> Result<Option<(usize, Rejection)>, Fault> {
         let flaws = self.flaws_of_form(&Vec::from_iter(calls.iter().map(|it| it.call.as_str())))?;
         for (place, (call, flaw)) in calls.iter().zip(flaws).enumerate() {
-            let reused = self.reuses_payment_id(call)?.then_some(Rejection::PaymentIdReused);
+            let of_id = self.flaw_of_payment_id(call)?;
             let flaw = if flaw.is_some() && self.paid(call)?.is_some() { None } else { flaw };
-            if let Some(rejection) = self.check_unsigned(call).err().or(reused).or(flaw) {
+            if let Some(rejection) = self.check_unsigned(call).err().or(of_id).or(flaw) {
                 return Ok(Some((place, rejection)));
             }
         }

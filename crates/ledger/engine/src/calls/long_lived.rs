@@ -32,7 +32,7 @@ pub const SEARCHED_STARTS: usize = 256;
 type Ran = (Height, Outcome);
 
 /// The last height whose state surely has the outcome of a transaction with this life.
-fn kept_through(starts: Height, expires: Height) -> Height {
+pub(super) fn kept_through(starts: Height, expires: Height) -> Height {
     expires.saturating_add(expires.saturating_sub(starts)).saturating_add(EXPIRY_WINDOW)
 }
 

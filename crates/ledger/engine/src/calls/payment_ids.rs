@@ -3,8 +3,11 @@
 //! An envelope with a record's payment id and digest is a *repeat*, and only its calls that the record lacks may run.
 //! One with another digest has *reused* the id, and no block may hold it.
 
+mod keeping;
+mod stored;
+
 use crate::{
-    Fault, State,
+    Fault, Rejection, State,
     ledger::leading,
     records::{self, Changes},
 };
@@ -15,9 +18,8 @@ use rayon::prelude::*;
 use std::{collections::HashMap, sync::Arc};
 use stepwise_state::Tree;
 use stepwise_types::{
-    Envelope, Hash, Height, Nonce, Outcome, Part, PublicKey, Receipt, Transaction, call_id,
-    limits::{PAYMENT_ID_BLOCKS, PAYMENT_ID_MS},
-    payment_key,
+    Envelope, Hash, Height, Nonce, Outcome, Part, PublicKey, Receipt, Transaction, call_id, payment_key,
+    payment_list::{Mark, later_place},
 };
 
 /// The error with which each call of an envelope ends if other calls have taken its payment id.
@@ -99,6 +101,12 @@ impl PaymentRecord {
         Some((call_id(&run.envelope, index, self.count()), run.height, run.outcome(index)))
     }
 
+    /// How many of its calls have run, and how many of those have failed.
+    pub fn ran_and_failed(&self) -> (usize, usize) {
+        let ran = self.runs.iter().flat_map(|run| &run.calls).map(|bits| bits.count_ones() as usize);
+        (ran.sum(), self.runs.iter().map(|run| run.failures.len()).sum())
+    }
+
     /// Whether it keeps this call out of every block.
     #[inline]
     pub(crate) fn bars(&self, Part { envelope, index }: &Part) -> bool {
@@ -177,41 +185,27 @@ pub(crate) fn record(
         for (_, Part { envelope, index }, outcome) in *calls {
             record.add((height, envelope.id(chain_id)), *index, outcome);
         }
-        (old.map(|old| old.kept_from.0), record)
+        (old.map(|old| old.kept_from.0), keeping::list_of(envelope, &record), record)
     });
     let updated: Vec<_> = updated.collect();
     let most = updated.len() + (parent.params().block_time_ms / MS_PER_FORGOTTEN) as usize;
-    forget(&mut changes, &parent.tree, kept_from, most)?;
-    for (key, (queued, record)) in keys.iter().zip(updated) {
-        queued.inspect(|queued| changes.forget_payment(key, *queued));
+    let (is_kept_longer, mut kept) = (parent.rules().keeps_payment_records, stored::Keeping::default());
+    if is_kept_longer {
+        keeping::lapse((&mut changes, &mut kept), &parent.tree, kept_from, most, &keys)?;
+    } else {
+        keeping::forget(&mut changes, &parent.tree, kept_from, most)?;
+    }
+    for (key, (queued, list, record)) in keys.iter().zip(updated) {
+        if let Some(queued) = queued {
+            changes.forget_payment(key, queued);
+            if is_kept_longer {
+                kept.forget_lapse(key, queued);
+            }
+        }
         changes.payment(key, &record);
+        list.filter(|_| is_kept_longer).inspect(|list| kept.list(key, list, kept_from));
     }
-    Ok((changes.apply(tree)?, keys))
-}
-
-/// Deletes at `most` so many of the records that need not be kept in the block of this height and stamp.
-fn forget(
-    changes: &mut Changes,
-    tree: &Tree,
-    now @ (height, time_ms): (Height, u64),
-    most: usize,
-) -> Result<(), Fault> {
-    for queued in records::queued_payments(tree).take(most) {
-        let (queued, key, stamp_ms) = queued?;
-        if height < queued + PAYMENT_ID_BLOCKS
-            || time_ms.checked_sub(stamp_ms).is_some_and(|age| age < PAYMENT_ID_MS)
-        {
-            break;
-        }
-        changes.forget_payment(&key, queued);
-        // The chain's clock has gone back. At the head of the queue this would keep all later records.
-        if stamp_ms > time_ms
-            && let Some(record) = records::payment(tree, &key)?
-        {
-            changes.payment(&key, &PaymentRecord { kept_from: now, ..record });
-        }
-    }
-    Ok(())
+    Ok((kept.apply(changes.apply(tree)?)?, keys))
 }
 
 /// Writes the records of `tree` as a chain that takes over from it has them, and gives their hash if there are any.
@@ -219,7 +213,8 @@ pub(crate) fn carry(changes: &mut Changes, tree: &Tree) -> Result<Option<Hash>, 
     let mut all = None;
     for found in records::payments(tree) {
         let (key, mut record) = found?;
-        record.kept_from.0 = 0;
+        let of_list = stored::latest_of(tree, stored::list_of(tree, &key)?)?;
+        record.kept_from = (0, of_list.unwrap_or(record.kept_from).1);
         record.runs.iter_mut().for_each(|run| run.height = 0);
         changes.payment(&key, &record);
         all = Some(Hash::of_encoded(b"stepwise-payment-ids-v1", &(all, key, record)));
@@ -240,7 +235,7 @@ impl State {
 
     /// Whether it has any record.
     pub fn has_payment_ids(&self) -> Result<bool, Fault> {
-        Ok(records::queued_payments(&self.tree).next().transpose()?.is_some())
+        Ok(records::payments(&self.tree).next().transpose()?.is_some())
     }
 
     /// Adds its records to the accounts of a new chain, and gives what the genesis document must say of them.
@@ -252,7 +247,10 @@ impl State {
 
     /// The record of an envelope's payment id.
     pub(crate) fn record_of(&self, envelope: &Envelope) -> Result<Option<Arc<PaymentRecord>>, Fault> {
-        let Some(key) = envelope.payment_key() else { return Ok(None) };
+        envelope.payment_key().map_or(Ok(None), |key| self.record_under(key))
+    }
+
+    fn record_under(&self, key: &Hash) -> Result<Option<Arc<PaymentRecord>>, Fault> {
         let known = self.payment_ids.read.lock().records.get(key).cloned();
         known.map_or_else(|| Ok(self.records_of(&[*key])?.remove(0)), Ok)
     }
@@ -281,17 +279,37 @@ impl State {
         Ok(found)
     }
 
-    /// The record that speaks for an envelope. None does before its life, or if it began after that.
+    /// The record that speaks for an envelope. None does if it began after the envelope's life, or could end in it.
     fn record_in_life(&self, transaction: &Transaction) -> Result<Option<Arc<PaymentRecord>>, Fault> {
-        let has_started = *transaction.life().start() <= self.height() + 1;
-        let Some(envelope) = transaction.envelope().filter(|_| has_started) else { return Ok(None) };
-        Ok(self.record_of(envelope)?.filter(|record| record.first_height() <= transaction.expires))
+        let Some((envelope, key)) = transaction.envelope().zip(transaction.payment_key()) else {
+            return Ok(None);
+        };
+        let Some(record) = self.record_of(envelope)? else { return Ok(None) };
+        let speaks =
+            record.first_height() <= transaction.expires && self.outlasts((key, &record), transaction)?;
+        Ok(speaks.then_some(record))
     }
 
-    /// Whether other calls have run under the payment id of this one's envelope.
-    pub(crate) fn reuses_payment_id(&self, transaction: &Transaction) -> Result<bool, Fault> {
+    /// Why a node does not take this call under its payment id.
+    pub(crate) fn flaw_of_payment_id(&self, transaction: &Transaction) -> Result<Option<Rejection>, Fault> {
+        let Some((envelope, key)) = transaction.envelope().zip(transaction.payment_key()) else {
+            return Ok(None);
+        };
+        Ok(match self.record_of(envelope)? {
+            Some(record) if record.digest != *envelope.digest() => Some(Rejection::PaymentIdReused),
+            Some(record) if !self.outlasts((key, &record), transaction)? => Some(Rejection::OutlivesRecord),
+            _ => None,
+        })
+    }
+
+    /// Whether this call's payment id is that of a later envelope of a list which has begun, and it is not of that list.
+    pub(crate) fn intrudes_on_list(&self, transaction: &Transaction) -> Result<bool, Fault> {
         let Some(envelope) = transaction.envelope() else { return Ok(false) };
-        Ok(self.record_of(envelope)?.is_some_and(|record| record.digest != *envelope.digest()))
+        let Some((list_id, place)) = envelope.payment_id().and_then(later_place) else { return Ok(false) };
+        let first = self.record_under(&payment_key(&envelope.signer(), list_id))?;
+        let mark = first.and_then(|first| Mark::begun_by(first.nonce, &first.digest));
+        Ok(mark.is_some_and(|mark| place < mark.envelopes() && mark != Mark::leading(envelope.nonce()))
+            && self.record_of(envelope)?.is_none())
     }
 
     /// How a call with a payment id has ended, if that was before its expiry. So an ending never changes, though a
@@ -315,8 +333,9 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{keeping::forget, *};
     use stepwise_state::{MemDisk, Range, Store};
+    use stepwise_types::limits::{PAYMENT_ID_BLOCKS, PAYMENT_ID_MS};
 
     /// The keys' numbers that are left of records from these heights and stamps, after one block.
     fn left(kept_from: &[(Height, u64)], now: (Height, u64), most: usize) -> Vec<(u8, (Height, u64))> {

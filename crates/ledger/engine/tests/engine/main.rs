@@ -23,6 +23,7 @@ mod migration;
 mod motions;
 mod owners;
 mod parallel;
+mod payment_records;
 mod privacy;
 mod proof;
 mod races;

@@ -139,6 +139,25 @@ pub struct PaymentStatus {
     pub member: PublicKey,
     /// Null if no call has run under it, or its time is up.
     pub record: Option<PaymentRecord>,
+    /// The hash of the member and the id that were asked for, which shows it if a proxy has changed the path.
+    #[serde(default)]
+    pub key: Option<Hash>,
+    /// What has run under the id, with the later envelopes of a file that it begins. Null if `record` is.
+    #[serde(default)]
+    pub summary: Option<PaymentSummary>,
+}
+
+/// The calls under a payment id, with those under `ID#1`, `ID#2` and so on that are of the same file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PaymentSummary {
+    /// How many envelopes there are.
+    pub envelopes: u16,
+    /// The calls that have succeeded.
+    pub succeeded: u64,
+    /// The calls that have failed.
+    pub failed: u64,
+    /// The calls that have not run. An envelope of which nothing has run counts as one. All has run once this is 0.
+    pub unknown: u64,
 }
 
 /// What has run under a payment id.

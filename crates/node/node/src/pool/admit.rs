@@ -163,7 +163,7 @@ impl Owner {
         Rejected { rejection, transaction }: Rejected,
         last_signed: &mut Option<(Box<Transaction>, bool)>,
     ) -> Result<Hash, Refused> {
-        if rejection == Rejection::PaymentIdReused {
+        if matches!(rejection, Rejection::PaymentIdReused | Rejection::OutlivesRecord) {
             return Err(Refused::Invalid(rejection));
         }
         if matches!(rejection, Rejection::NotStarted { .. })

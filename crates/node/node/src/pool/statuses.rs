@@ -159,6 +159,10 @@ impl Filed {
     pub fn taken(&mut self, calls: &[Arc<Checked>]) {
         self.accepted(calls.iter().map(|call| (call.id(), sure_expiry(call))));
         for call in calls.iter().filter(|call| call.part.is_some() && sure_expiry(call) == Height::MAX) {
+            // The record from which it had an outcome has gone, or the pool would not hold it.
+            if call.payment_key().is_some() {
+                self.copies.iter_mut().for_each(|copies| drop(copies.remove(&call.id())));
+            }
             self.repeatable.entry(call.id()).or_insert_with(|| call.clone());
         }
     }

@@ -1,4 +1,4 @@
-// Looks up a payment or an account. It uses the routes that any client does, so the node decides what the reader sees.
+// Looks up a payment, a payment id or an account. It uses the routes that any client does, so the node decides what the reader sees.
 
 import { ask, failure } from "./api.js";
 import { byId, element, facts, fill, hash, prose, tag } from "./dom.js";
@@ -8,6 +8,7 @@ import { capital, clock, count } from "./words.js";
 /** One search reads at most so many pages of the feed, since each may cost a validator 20,000 calls. */
 const FEED_PAGES = 12;
 const SHOWN_CALLS = 20;
+const PAYMENT_ID_BYTES = 64;
 const TONES = { succeeded: "good", failed: "bad", expired: "bad", pending: "idle", unknown: "idle" };
 const PENDING_MS = 1000;
 const WAITS = {
@@ -81,6 +82,7 @@ function paymentFacts(call) {
   return [element("h3", "Payment"), element("dl", facts([
     ["Id", hash(call.id)],
     ["Outcome", outcome(call)],
+    ["Repeat", call.isRepeat && "This copy did not run. It has the outcome of the copy that did, which has another id."],
     ["Block", call.height && [count(call.height), call.time_ms && `, ${clock(call.time_ms)}`]],
     ["Signed by", hash(call.signer)],
     [call.excerpt ? "Excerpt" : "Call", call.call && prose(call.call)],
@@ -89,10 +91,10 @@ function paymentFacts(call) {
   ]))];
 }
 
-/** A payment's status, with its call if it has run. */
+/** A payment's status, with its call if it has run. A repeat has an outcome, and is in no block. */
 async function withCall(status) {
   const { calls } = status.height ? await readBlocks(status.height, status.height, {}, { pages: FEED_PAGES }) : {};
-  return calls?.find((call) => call.id === status.id) ?? status;
+  return calls?.find((call) => call.id === status.id) ?? { ...status, isRepeat: Boolean(calls) };
 }
 
 /** Keeps a pending payment up to date, while its search is the latest. */
@@ -119,6 +121,33 @@ async function asPayment(id, search) {
   const found = payment(await withCall(answer));
   if (answer.status === "pending") follow(id, found, search);
   return { found };
+}
+
+function paymentId({ member, height, record, summary: { envelopes, succeeded, failed, unknown } }) {
+  const verdict = unknown ? tag("idle", "unfinished") : tag(failed ? "bad" : "good", failed ? "some failed" : "all succeeded");
+  return element("article", element("h3", `Payment id at height ${count(height)}`), element("dl", facts([
+    ["Member", hash(member)],
+    ["Outcome", [verdict, ` ${count(succeeded)} succeeded, ${count(failed)} failed, ${count(unknown)} unknown`]],
+    ["Envelopes", envelopes > 1 && `${count(envelopes)}. One of which nothing has run counts as one unknown payment.`],
+  ])),
+  table([
+    ["Payment", (call) => (call ? hash(call.id) : null)],
+    ["Outcome", (call) => (call ? [outcome(call), ` in block ${count(call.height)}`] : "Has not been seen to run")],
+  ], record.calls.slice(0, SHOWN_CALLS)),
+  record.calls.length > SHOWN_CALLS && element("p.faint", "These are the first. The command tx status --payment-id lists them all."));
+}
+
+/** Each member has its own payment ids. An operator who names none is told which have used this one. */
+async function asPaymentId(id) {
+  if (new TextEncoder().encode(id).length > PAYMENT_ID_BYTES || [".", ".."].includes(id)) return { note: "It cannot be a member's payment id." };
+  const route = `v1/payment-ids/${encodeURIComponent(id)}`;
+  const own = await ask(route);
+  const users = /These have used it: \[(.*)\]/.exec(own.problem?.detail ?? "")?.[1].split(", ").filter(Boolean);
+  const asked = users ? await Promise.all(users.map((member) => get(route, { member }))) : [own];
+  const failed = asked.find((it) => !it.answer);
+  if (failed) return { hasFailed: failed.problem?.status !== 403, note: `The search for a payment id failed. ${failure(failed.problem)}.` };
+  const found = asked.filter((it) => it.answer.record).map((it) => paymentId(it.answer));
+  return { found: found.length ? found : null, note: "No payment id that you may see has a record under this name. Its calls may be waiting, or have run over three days ago." };
 }
 
 async function inIndex(wanted) {
@@ -156,7 +185,7 @@ byId("search").onsubmit = async (event) => {
   byId("results").replaceChildren("Searching…");
   // An account's id may begin or end with a space, but a pasted one more often has it by mistake.
   const accounts = [...new Set([text, text.trim()])].filter(Boolean);
-  const results = await Promise.all([asPayment(text.trim().toLowerCase(), event), ...accounts.map(asAccount), inIndex({ reference: text })]);
+  const results = await Promise.all([asPayment(text.trim().toLowerCase(), event), ...accounts.map(asPaymentId), ...accounts.map(asAccount), inIndex({ reference: text })]);
   if (latest !== event) return;
   const found = results.flatMap((result) => result.found ?? []);
   const notes = [...new Set(results.map((result) => result.note))].map((note) => element("p.faint", note));

@@ -1,0 +1,136 @@
+//! For how long the record of a payment id is kept.
+//!
+//! A record waits in a queue until its time is up. The records of a [list](stepwise_types::payment_list) count that time
+//! from the latest of them.
+//!
+//! A repeat that a node answers from a record is in no block, so no block knows until when it lives. A record whose
+//! time is up therefore *lapses*: it stays for [`LAPSED_BLOCKS`], which outlast every repeat that had begun by then. A
+//! node refuses a repeat that could outlive the record.
+//!
+//! Before `keeps_payment_records`, each record goes as soon as its own time is up.
+
+use super::{
+    PaymentRecord,
+    stored::{self, Keeping},
+};
+use crate::{
+    Fault, State,
+    calls::long_lived::kept_through,
+    records::{self, Changes},
+};
+use stepwise_state::Tree;
+use stepwise_types::{
+    Envelope, Hash, Height, Transaction,
+    limits::{EXPIRY_WINDOW, MAX_PAYMENT_LIFE_BLOCKS, PAYMENT_ID_BLOCKS, PAYMENT_ID_MS},
+    payment_key,
+    payment_list::{Mark, later_place},
+};
+
+/// The longest life of a repeat, and the time after it in which a node still says how it has ended.
+const LAPSED_BLOCKS: Height = 2 * MAX_PAYMENT_LIFE_BLOCKS + EXPIRY_WINDOW + 1;
+
+/// Where only the clock keeps a record, a repeat's blocks may take so many times as long as they should.
+const SLOWNESS: u64 = 4;
+
+/// A block's height and stamp.
+pub(super) type Moment = (Height, u64);
+
+/// The name that the records of one list share, if this envelope begins such a record.
+pub(super) fn list_of(envelope: &Envelope, record: &PaymentRecord) -> Option<Hash> {
+    let (id, mark) = (envelope.payment_id()?, Mark::leading(record.nonce));
+    let list_id = match Mark::begun_by(record.nonce, &record.digest) {
+        Some(_) => id,
+        None => later_place(id).filter(|(_, place)| *place < mark.envelopes())?.0,
+    };
+    Some(Hash::of_parts(&[&payment_key(&envelope.signer(), list_id).0, &mark.0]))
+}
+
+fn is_up((height, stamp_ms): Moment, now: Moment) -> bool {
+    now.0 >= height + PAYMENT_ID_BLOCKS && now.1.checked_sub(stamp_ms).is_none_or(|age| age >= PAYMENT_ID_MS)
+}
+
+/// Deletes at `most` so many of the records that need not be kept in the block of this height and stamp.
+pub(super) fn forget(changes: &mut Changes, tree: &Tree, now: Moment, most: usize) -> Result<(), Fault> {
+    for queued in records::queued_payments(tree).take(most) {
+        let (queued, key, stamp_ms) = queued?;
+        if !is_up((queued, stamp_ms), now) {
+            break;
+        }
+        changes.forget_payment(&key, queued);
+        // The chain's clock has gone back. At the head of the queue this would keep all later records.
+        if stamp_ms > now.1
+            && let Some(record) = records::payment(tree, &key)?
+        {
+            changes.payment(&key, &PaymentRecord { kept_from: now, ..record });
+        }
+    }
+    Ok(())
+}
+
+/// Lets at `most` so many records lapse, and deletes as many that have lapsed. It leaves out those that this block has
+/// `written`, which are sorted.
+pub(super) fn lapse(
+    (changes, keeping): (&mut Changes, &mut Keeping),
+    tree: &Tree,
+    now: Moment,
+    most: usize,
+    written: &[Hash],
+) -> Result<(), Fault> {
+    let is_written = |key: &Hash| written.binary_search(key).is_ok();
+    for lapsed in stored::lapsed(tree).take(most) {
+        let (lapsed_at, key) = lapsed?;
+        if now.0 < lapsed_at + LAPSED_BLOCKS {
+            break;
+        }
+        if !is_written(&key) {
+            changes.forget_payment(&key, lapsed_at);
+            keeping.forget_lapse(&key, lapsed_at);
+        }
+    }
+    for queued in records::queued_payments(tree).take(most) {
+        let (queued, key, stamp_ms) = queued?;
+        if !is_up((queued, stamp_ms), now) {
+            break;
+        }
+        let Some(record) = records::payment(tree, &key)?.filter(|_| !is_written(&key)) else { continue };
+        changes.forget_payment(&key, queued);
+        let list = stored::list_of(tree, &key)?;
+        let latest = stored::latest_of(tree, list)?.filter(|latest| latest.0 > queued);
+        // If the chain's clock has gone back, the record would keep all later ones at the head of the queue.
+        match latest.or((stamp_ms > now.1).then_some(now)) {
+            Some(kept_from) => changes.payment(&key, &PaymentRecord { kept_from, ..record }),
+            None => {
+                changes.payment(&key, &PaymentRecord { kept_from: (now.0, stamp_ms), ..record });
+                keeping.lapse(&key, now.0);
+                list.inspect(|list| keeping.unlist(&key, list));
+            }
+        }
+    }
+    Ok(())
+}
+
+impl State {
+    /// Whether the record under this key is sure to speak for the transaction for as long as that can run.
+    pub(super) fn outlasts(
+        &self,
+        (key, record): (&Hash, &PaymentRecord),
+        transaction: &Transaction,
+    ) -> Result<bool, Fault> {
+        let (starts, expires, height) = (*transaction.life().start(), transaction.expires, self.height());
+        let (from, stamp_ms) = record.kept_from;
+        if expires <= height {
+            return Ok(true);
+        }
+        if self.rules().keeps_payment_records {
+            let needed = kept_through(starts, expires);
+            return Ok(needed < from + LAPSED_BLOCKS
+                || needed < (height + 1).max(from + PAYMENT_ID_BLOCKS) + LAPSED_BLOCKS
+                    && !stored::has_lapsed(&self.tree, key, from)?);
+        }
+        // Stamps can leap, so the clock is believed only for a short life.
+        let blocks_left = expires - height;
+        let ends_ms = || self.header().time_ms + SLOWNESS * blocks_left * self.params().block_time_ms;
+        Ok(expires < from + PAYMENT_ID_BLOCKS
+            || blocks_left <= EXPIRY_WINDOW + 1 && ends_ms() < stamp_ms.saturating_add(PAYMENT_ID_MS))
+    }
+}
