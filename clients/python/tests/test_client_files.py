@@ -1,9 +1,15 @@
 """Files of payments, as banks and spreadsheets save them."""
 
+import json
+import tomllib
+from pathlib import Path
+
 import pytest
 from stepwise_client import calls, read_payments
 
 pytestmark = pytest.mark.offline
+
+CASES = tomllib.loads(Path(__file__).with_name("payment_files.toml").read_text())
 
 
 def read(folder, text, encoding="utf-8", **options):
@@ -27,3 +33,19 @@ def test_a_file_gives_the_same_calls_however_it_was_saved(tmp_path):
 def test_a_doubtful_line_is_named(tmp_path, row):
     with pytest.raises(ValueError, match="line 3"):
         read(tmp_path, f"from,to,amount\na,b,1\n{row}")
+
+
+@pytest.mark.parametrize("case", CASES.values(), ids=CASES)
+def test_each_file_is_paid_as_it_was_meant_or_refused(tmp_path, case):
+    (file := tmp_path / "file").write_bytes(case["text"].encode())
+
+    def paid():
+        options = {"ignore": case.get("ignore", ()), "expect_total": case.get("total")}
+        texts = read_payments(file, case.get("decimals", 2), **options)
+        return [list(json.loads(text)["transfer"].values()) for text in texts]
+
+    if "refused" in case:
+        with pytest.raises(ValueError, match=case["refused"]):
+            paid()
+    else:
+        assert paid() == case["pays"]

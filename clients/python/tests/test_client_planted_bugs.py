@@ -52,7 +52,7 @@ BUGS = {
     "believes a block": ("client.py", "said.count(answer) >= self._nodes.deciding", "True", "one_liar"),
     "believes a rare block": ("client.py", "deadline, self._nodes.deciding", "deadline", "one_liar"),
     "believes a refusal": ("client.py", "flawed + 1) >= self._nodes.witnesses", "1)", "one_liar"),
-    "believes a height": ("nodes.py", "in tips) >= self.witnesses", "in tips) >= 1", "one_liar"),
+    "believes a height": ("nodes.py", "in tips) >= needed", "in tips) >= 1", "one_liar"),
     "one of two decides": ("nodes.py", "deciding = 2 if", "deciding = 1 if", "one_liar_of_two"),
     "a failure stands alone": (
         "client.py",

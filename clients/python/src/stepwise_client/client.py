@@ -16,7 +16,8 @@ from .credentials import Tls, TlsPool
 from .members import Members
 from .nodes import STATUS, Nodes, Reading, Request
 from .outcomes import Expired, Failed, Outcome, Paid, Rejected, Succeeded, Unknown
-from .paying import PayRun, read_paid
+from .paying import PayRun
+from .payment_ids import read_paid
 from .problems import PROBLEM, Behind, Pruned, Refused, Unavailable
 from .signing import LIFETIME_BLOCKS, MAX_CALL_BYTES, Key, Transaction, public_key
 from .statements import Statements
@@ -93,7 +94,7 @@ class Client:
 
         It may run for 50 blocks, or for `life` seconds if that is longer. A `life` needs protocol 4.
         """
-        height, block_seconds, tag = self._nodes.tip(self._deadline())
+        height, block_seconds, tag = self._nodes.agreed_tip(self._deadline())
         if life is None:
             return key.sign(call, self.chain_id, height + LIFETIME_BLOCKS, nonce_tag=tag)
         if (change := self.status().body.get("block_time_change")) and not change["ending"]:
@@ -147,13 +148,13 @@ class Client:
         """Runs each call once under the member's own id for them, and gives their outcomes. It needs protocol 6.
 
         For three days it is safe to repeat, from any process and with nothing stored. It raises Refused if a call is
-        malformed, before it sends any, or if the id has been used for other calls. Once `timeout` seconds bring no
-        outcome, the rest are Unknown. `progress` is told how many are known.
+        malformed or the id is unsafe, before it sends any, or if the id has been used for other calls. After any other
+        trouble, or `timeout` seconds with no outcome, the rest are Unknown. `progress` is told how many are known.
         """
         return PayRun(self._nodes, self.chain_id, key, payment_id, calls).finish(timeout, progress)
 
     def paid(self, member: str, payment_id: str) -> list[Paid | None] | None:
-        """Gives what has run under a payment id, or None if nothing has. All has run once the list holds no None."""
+        """Gives what has run under a payment id, or None if the ledger has no record. All has run once the list holds no None."""
         return read_paid(self._nodes, public_key(member), payment_id, self._timeout)
 
     def query(self, query: Json) -> Read[Json]:

@@ -5,61 +5,106 @@ import csv
 import io
 import json
 import re
-from collections.abc import Collection, Iterator, Mapping
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from html.entities import html5
 from pathlib import Path
 
 NEEDED = ("from", "to", "amount")
 DELIMITERS = ",;\t|"
 MAX_TITLE_LINES = 20
-# Padding, a long number that a spreadsheet has rounded, or a guard against spreadsheets.
-DAMAGED = re.compile(r"^\s|\s$|^\d+([.,]\d+)?[eE]\+\d+$|^(['`]|=\")")
+UNNAMED = "a column without a name"
+# The currency of a row that names none.
+DEFAULT_CURRENCY = "MRW"
+# Padding, an invisible character, a long number that a spreadsheet has rounded, a guard against spreadsheets, or HTML's escapes.
+DAMAGED = re.compile(
+    r"^\s|\s$|[\0\u200b\ufeff]|^\d+([.,]\d+)?[eE]\+\d+$|^['`]|^=?\".*\"$|&(#\d+|#[xX][0-9a-fA-F]+);"
+)
+
+
+class Payments(list[str]):
+    """A file's calls. `pay` compares `decimals`, with which each currency's amounts were scaled, with the ledger's."""
+
+    def __init__(self, calls: Iterable[str], decimals: Mapping[str, int]) -> None:
+        super().__init__(calls)
+        self.decimals = decimals
 
 
 def read_payments(
     path: str | Path,
-    decimals: int,
+    decimals: int | Mapping[str, int],
     *,
     decimal_comma: bool = False,
     columns: Mapping[str, str] | None = None,
     ignore: Collection[str] = (),
-    expect_total: int | None = None,
-) -> list[str]:
+    expect_total: int | Mapping[str, int] | None = None,
+) -> Payments:
     """Gives a transfer for each row of a CSV file, or raises ValueError with the line that is in doubt.
 
     With 2 `decimals`, 12.5 is 1250 cents. Each column that is not in `ignore` gives the field of its name, or the one
     that `columns` names it for, as in `{"to": "IBAN"}`. `expect_total` is the sum in the smallest unit.
+    A file with several currencies needs both numbers for each, as in `{"EUR": 2, "JPY": 0}`.
     """
     data = Path(path).read_bytes()
     text = data.decode(
         "utf-16" if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else "utf-8-sig"
     )
-    renamed = {name.lower(): field for field, name in (columns or {}).items()}
-    renamed |= {name.lower(): "" for name in ignore}
-    calls, total = [], 0
-    for line, row in _rows(text, renamed):
+    renamed = {name.strip().lower(): field for field, name in (columns or {}).items()}
+    renamed |= {name.strip().lower(): "" for name in ignore}
+    mark, has_total = "," if decimal_comma else ".", expect_total is not None
+    calls, totals, used = [], Counter[str](), {}
+    for line, row, unended in _rows(text, renamed, has_total):
+        currency = row.get("currency", DEFAULT_CURRENCY).strip()
         try:
-            fields = _fields(row, decimals, "," if decimal_comma else ".")
+            if not isinstance(decimals, int) and currency not in decimals:
+                raise ValueError(f"`decimals` does not give those of {currency!r}")
+            used[currency] = decimals if isinstance(decimals, int) else decimals[currency]
+            if unended is not None:
+                _check_whole(row, unended, used[currency], mark, has_total)
+            fields = _fields(row, used[currency], mark)
         except ValueError as error:
             raise ValueError(f"line {line}: {error}") from None
-        total += int(fields["amount"])
+        totals[currency] += int(fields["amount"])
         calls.append(json.dumps({"transfer": fields}, ensure_ascii=False, separators=(",", ":")))
-    if calls and expect_total is None and not text.endswith(("\n", "\r", '"')):
-        last, cell = list(row.items())[-1]
-        is_whole = last == "amount" and re.search(rf"[.,]\d{{{decimals}}}$", cell)
-        if last in (*NEEDED, "currency") and text.endswith(cell) and not is_whole:
-            raise ValueError(
-                f"line {line} has no line ending, so it may be cut short; end it, or give expect_total"
-            )
-    if expect_total not in (None, total):
-        raise ValueError(f"the file's total is {total}, not {expect_total}")
-    return calls
+    if not calls:
+        raise ValueError("the file holds no payments")
+    if len(used) > 1 and isinstance(decimals, int) and decimals:
+        raise ValueError(
+            f"the file has the currencies {sorted(used)}, so give the decimals of each, as in {used}"
+        )
+    if expect_total is not None:
+        _check_totals(totals, expect_total)
+    return Payments(calls, {currency: count for currency, count in used.items() if count})
 
 
-def _rows(text: str, renamed: Mapping[str, str]) -> Iterator[tuple[int, dict[str, str]]]:
-    """Gives the filled cells of each row below the header, by field."""
+def _check_whole(row: Mapping[str, str], last_field: str, decimals: int, mark: str, has_total: bool) -> None:
+    """Many programs leave out the last line ending, but so does a copy that was interrupted."""
+    has_all_decimals = decimals and re.search(rf"[{mark}]\d{{{decimals}}}\s*$", row.get("amount", ""))
+    if not (has_total and last_field in ("amount", "") or last_field == "amount" and has_all_decimals):
+        raise ValueError(
+            "the file stops with no line ending, so it may be cut short inside this row; if the row is whole, end its line"
+        )
+
+
+def _check_totals(totals: Counter[str], expected: int | Mapping[str, int]) -> None:
+    if isinstance(expected, int):
+        if len(totals) > 1:
+            raise ValueError(f"the file's total is {dict(totals)}, so give expect_total in that form")
+        if totals.total() != expected:
+            raise ValueError(f"the file's total is {totals.total()}, not {expected}")
+    elif totals != Counter(expected):
+        raise ValueError(f"the file's total is {dict(totals)}, not {dict(expected)}")
+
+
+def _rows(
+    text: str, renamed: Mapping[str, str], has_total: bool
+) -> Iterator[tuple[int, dict[str, str], str | None]]:
+    """Gives each row's line and filled cells by field, and its last field if the file stops in that with nothing to end it."""
     lines = io.StringIO(text, newline="")
     above, delimiter, names = _header(lines, renamed)
-    fields = [renamed.get(name, name or "a column without a name") for name in names]
+    if absent := [name for name in renamed if name not in names]:
+        raise ValueError(f"the column {absent[0]!r} is named, and the header has {names}")
+    fields = [renamed.get(name, name or UNNAMED) for name in names]
     if twice := [field for field, name in zip(fields, names) if field and name and fields.count(field) > 1]:
         raise ValueError(f"two columns give the field {twice[0]!r}")
     reader = csv.reader(lines, delimiter=delimiter, strict=True)
@@ -70,11 +115,17 @@ def _rows(text: str, renamed: Mapping[str, str]) -> Iterator[tuple[int, dict[str
                 continue
             if len(cells) != len(names):
                 raise ValueError(f"line {line}: it has {len(cells)} cells, and the header has {len(names)}")
-            if any(cell.count(delimiter) >= len(names) - 1 and re.search("[\r\n]", cell) for cell in cells):
+            if not has_total and any(
+                cell.count(delimiter) >= len(names) - 1 and re.search("[\r\n]", cell) for cell in cells
+            ):
                 raise ValueError(
                     f"line {line}: a quoted cell goes on over lines that may be rows of their own"
                 )
-            yield line, {field: cell for field, cell in zip(fields, cells) if field and cell.strip()}
+            if all(not cell or cell.startswith(" ") for cell in cells[1:]):
+                cells[1:] = [cell[1:] for cell in cells[1:]]
+            is_ended = lines.tell() < len(text) or text.endswith(("\n", "\r", '"'))
+            row = {field: cell for field, cell in zip(fields, cells) if field and cell.strip()}
+            yield line, row, None if is_ended else fields[-1]
     except csv.Error as error:
         raise ValueError(f"line {above + reader.line_num}: {error}") from None
 
@@ -98,13 +149,22 @@ def _fields(row: Mapping[str, str], decimals: int, mark: str) -> dict[str, str]:
     for field in NEEDED:
         if field not in row:
             raise ValueError(f"`{field}` is empty; if this is a total or a note, remove the line")
-    for field, cell in row.items():
-        if field != "amount" and DAMAGED.search(cell):
+    if UNNAMED in row:
+        raise ValueError(f"{row[UNNAMED]!r} stands in {UNNAMED}")
+    # Another account's id may differ in just its padding.
+    fields = {it: row[it] if it in ("from", "to") else row[it].strip() for it in [*NEEDED, *sorted(row)]}
+    for field, text in fields.items():
+        if field != "amount" and _seems_changed(text):
             raise ValueError(
-                f"`{field}` is {cell!r}, which seems padded, rounded or guarded by another program"
+                f"`{field}` is {row[field]!r}, which seems padded, invisible, in scientific notation, escaped or"
+                " guarded against spreadsheets; mend it, or if it is meant, send that call as JSON"
             )
-    fields = {field: row[field] for field in [*NEEDED, *sorted(row)]}
-    return fields | {"amount": _smallest_units(row["amount"].strip(), decimals, mark)}
+    return fields | {"amount": _smallest_units(fields["amount"], decimals, mark)}
+
+
+def _seems_changed(text: str) -> bool:
+    """Whether another program seems to have changed it. Quotes settle nothing, since some put them around every cell."""
+    return bool(DAMAGED.search(text)) or any(f"{name};" in html5 for name in re.findall(r"&(\w+);", text))
 
 
 def _smallest_units(text: str, decimals: int, mark: str) -> str:
@@ -113,6 +173,10 @@ def _smallest_units(text: str, decimals: int, mark: str) -> str:
     if not (match := re.fullmatch(number, text, re.ASCII)):
         raise ValueError(f"{text!r} is no amount with the decimal mark {mark!r}; see `decimal_comma`")
     fraction = match[3] or ""
+    if decimals >= 3 and not fraction and len(re.findall("[.,]", text)) == 1:
+        raise ValueError(
+            f"the mark in {text!r} may group thousands or begin the decimals; see `decimal_comma`"
+        )
     # With three, the mark may as well group thousands.
     if fraction[decimals:].strip("0") or decimals < len(fraction) == 3:
         raise ValueError(f"{text!r} has more than {decimals} decimals, and nothing is rounded")

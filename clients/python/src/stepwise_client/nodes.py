@@ -394,25 +394,34 @@ class Nodes:
             time.sleep(PAUSE_SECONDS)
         return False
 
-    def tip(self, deadline: float) -> tuple[int, float, bytes]:
+    def agreed_tip(self, deadline: float) -> tuple[int, float, bytes]:
+        """Gives the tip by the deciding nodes. One of two could otherwise choose how long a payment lives."""
+        return self.tip(deadline, self._fewest_deciding)
+
+    def tip(self, deadline: float, agreeing: int = 0) -> tuple[int, float, bytes]:
         """Gives a height that `witnesses` nodes have reached, the seconds between blocks, and the nonce tag."""
+        needed = max(agreeing, self.witnesses)
         while True:
             seen: list[tuple[int, float, bytes]] = []
             for answer in self.each(STATUS, _parse_tip, deadline):
                 if not isinstance(answer, Refused):
                     seen = sorted([*seen, answer], reverse=True)
-                if (tip := self._witnessed(seen)) and max(seen[0][0], self.height) - tip[0] <= CLOSE_BLOCKS:
+                if (tip := self._witnessed(seen, needed)) and max(seen[0][0], self.height) - tip[
+                    0
+                ] <= CLOSE_BLOCKS:
                     break
-            if tip := self._witnessed(seen):
+            if tip := self._witnessed(seen, needed):
                 return tip
             if (left := deadline - time.monotonic()) <= 0:
-                raise Unavailable(self._troubles({}, f"{self.witnesses} nodes must give their height: "))
+                raise Unavailable(self._troubles({}, f"{needed} nodes must give their height: "))
             time.sleep(min(REST_SECONDS, left))
 
-    def _witnessed(self, tips: list[tuple[int, float, bytes]]) -> tuple[int, float, bytes] | None:
-        """Of tips that begin with the highest, the first that its witnesses have reached with the same terms."""
+    def _witnessed(
+        self, tips: list[tuple[int, float, bytes]], needed: int
+    ) -> tuple[int, float, bytes] | None:
+        """Of tips that begin with the highest, the first that so many nodes have reached with the same terms."""
         for tip in tips:
-            if sum(other[0] >= tip[0] and other[1:] == tip[1:] for other in tips) >= self.witnesses:
+            if sum(other[0] >= tip[0] and other[1:] == tip[1:] for other in tips) >= needed:
                 return tip
         return None
 

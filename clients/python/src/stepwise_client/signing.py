@@ -19,6 +19,8 @@ MAX_CALL_BYTES = 128 << 10
 MAX_PAYMENT_ID_BYTES = 64
 # Starts a nonce that names its chain, member and start, as those of `stepwise tx send` do.
 NONCE_MARK = bytes.fromhex("57e9315e")
+# Starts the nonce of a payment id's only envelope.
+ONLY_ENVELOPE = bytes.fromhex("00011d5e")
 
 
 @dataclass(frozen=True)
@@ -74,7 +76,12 @@ class Transaction:
 
         Raises ValueError unless it was signed for this chain: it would get the wrong id.
         """
-        transaction = cls(chain_id=bytes.fromhex(chain_id).hex(), **json.loads(text))
+        fields = json.loads(text)
+        if "payment_id" in fields or "calls" in fields:
+            raise ValueError(
+                "this is an envelope; give its calls and its payment id to `pay`, or post it as it is"
+            )
+        transaction = cls(chain_id=bytes.fromhex(chain_id).hex(), **fields)
         if not transaction.is_signed:
             raise ValueError("the transaction is damaged, or was signed for another chain")
         return transaction
@@ -146,6 +153,10 @@ class Key:
             nonce = (os.urandom(16) + nonce_tag)[-16:]
             if starts is not None:
                 nonce = binding + nonce[len(binding) :]
+        elif nonce.startswith(ONLY_ENVELOPE):
+            raise ValueError(
+                "the nonce is of a payment that has a payment id, so this would pay twice; use `pay`"
+            )
         elif nonce[:4] == NONCE_MARK and nonce[:8] != binding:
             raise ValueError("the nonce was made for another chain, member or start, so this would pay twice")
         elif starts is not None and nonce[:8] != binding:

@@ -221,8 +221,9 @@ impl Client {
         let path = format!("/v1/payment-ids/{}", utf8_percent_encode(id, NON_ALPHANUMERIC));
         let shown: PaymentStatus =
             self.json(self.get(&format!("{path}?member={member}&min_height={min_height}"))).await?;
-        if shown.member != *member || shown.height < min_height {
-            return Err(self.unexpected("it shows another member, or an earlier block".to_owned()));
+        let is_other_id = shown.key.is_some_and(|key| key != stepwise_types::payment_key(member, id));
+        if shown.member != *member || is_other_id || shown.height < min_height {
+            return Err(self.unexpected("it shows another member or id, or an earlier block".to_owned()));
         }
         Ok(shown)
     }
@@ -475,7 +476,10 @@ impl Client {
                 Problem { detail: format!("for {}, {}", self.url, problem.detail), ..problem }
             }
             (Some(problem), _) => problem,
-            (None, 408 | 429 | 500..) => Problem::new(Cause::Busy, format!("{} said {status}", self.url)),
+            (None, 408 | 429 | 500..) => Problem {
+                title: "A proxy did not get the node's answer".to_owned(),
+                ..Problem::new(Cause::Busy, format!("{} said {status}", self.url))
+            },
             (None, 413) => return self.unexpected(crate::error::OVER_PROXY_LIMIT.to_owned()),
             (None, _) => return self.unexpected(format!("it said {status}")),
         };

@@ -18,6 +18,7 @@ mod nodes;
 mod pairs;
 pub mod pay_run;
 pub mod payment;
+pub mod payment_ids;
 mod pkcs11;
 mod proof;
 mod reads;

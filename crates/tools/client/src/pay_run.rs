@@ -7,7 +7,13 @@
 //! whole list, and no later envelope is sent until the record of the first shows it. The rest of a nonce is random, or a
 //! payee could test guesses of the other rows against its call's id.
 
-use crate::{Client, Error, Nodes, Tip, payment::MemberKey};
+mod opening;
+
+use crate::{
+    Client, Error, Nodes, Tip,
+    payment::MemberKey,
+    payment_ids::{AT_ONCE, Stop, check_payment_id},
+};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{
@@ -16,18 +22,17 @@ use std::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
+    time::Duration,
 };
 use stepwise_types::{
-    Envelope, Hash, Height, Nonce, PublicKey, Signing, Transaction,
-    api::{Cause, Fate, PaymentRecord, Problem, TransactionStatus, Unsigned},
+    Envelope, Hash, Height, Nonce, Transaction,
+    api::{Cause, PaymentRecord, TransactionStatus},
     limits::{MAX_ENVELOPE_BYTES, MAX_ENVELOPE_CALLS, MAX_PAYMENT_ID_BYTES, PROMISED_EXPIRY},
+    payment_list::{Mark, ONLY_ENVELOPE, id_at},
 };
 
 /// What the calls of an envelope may take, each with its length. A repeat must cut its list alike, so this never changes.
 const ROOM_BYTES: usize = MAX_ENVELOPE_BYTES - 256;
-
-/// The requests to one node at a time.
-const AT_ONCE: usize = 8;
 
 /// So many blocks' worth of calls are on their way, within these bounds.
 const WINDOW_BLOCKS: u64 = 2;
@@ -37,48 +42,16 @@ const WINDOW: (u64, u64) = (MAX_ENVELOPE_CALLS as u64, 400_000);
 const IDLE_BLOCKS: Height = 3;
 const LONGEST_BLOCKS: Height = 10;
 
-/// The number of a list's envelopes in two bytes, three that tell this from another client's nonce, and three of the
-/// list's hash.
-type Mark = [u8; 8];
-
-/// The start of that, for a list whose first envelope has this digest.
-fn counted(envelopes: u16, first: &Hash) -> [u8; 5] {
-    let ([high, low], Hash([a, b, c, ..])) =
-        (envelopes.to_be_bytes(), Hash::of_parts(&[&envelopes.to_be_bytes(), &first.0]));
-    [high, low, a, b, c]
-}
-
-/// The id of the envelope at this place in a list.
-fn part_id(payment_id: &str, place: usize) -> String {
-    if place == 0 { payment_id.to_owned() } else { format!("{payment_id}#{place}") }
-}
-
-/// Why a run has ended before every call had an outcome.
-#[derive(Debug, thiserror::Error)]
-pub enum Stop {
-    /// The nodes would refuse the list, for the call at this place if one is to blame. Nothing was sent.
-    #[error("{1}")]
-    Refused(Option<usize>, Problem),
-    /// The ledger has other calls under this id.
-    #[error("the payment id {0:?} has been used for other calls")]
-    Reused(String),
-    /// Nothing has run for too long, or the key did not sign. The same run is safe to repeat.
-    #[error("{0:#}")]
-    Unknown(anyhow::Error),
-}
-
-impl From<Error> for Stop {
-    fn from(error: Error) -> Self {
-        Self::Unknown(error.into())
-    }
-}
+/// How long a run that has ended waits to hear whether a recovery has taken its outcomes back.
+const LAST_LOOK: Duration = Duration::from_secs(5);
 
 /// A list of calls, and what is known of each.
 pub struct PayRun<'a> {
     key: &'a MemberKey,
     calls: &'a [String],
     parts: Vec<Part>,
-    mark: Mark,
+    /// None if one envelope holds the list.
+    mark: Option<Mark>,
     /// The outcome of each call that the deciding nodes have shown.
     pub outcomes: Vec<Option<TransactionStatus>>,
 }
@@ -92,18 +65,29 @@ struct Part {
     open: usize,
     /// Its first call as it was signed last, and the height at which that was sent.
     sent: Option<(Transaction, Height)>,
+    /// Whether other calls have its id.
+    is_taken: bool,
 }
 
-/// Refuses what cannot be a payment id, or be asked for in a URL.
-pub fn check_payment_id(id: &str) -> Result<()> {
-    ensure!((1..=MAX_PAYMENT_ID_BYTES).contains(&id.len()), stepwise_types::BadEnvelope::PaymentId);
-    ensure!(!matches!(id, "." | ".."), "no URL can name the payment id {id:?}");
-    Ok(())
+impl Part {
+    fn has_record(&self) -> bool {
+        self.open < self.rows.len()
+    }
+
+    /// Whether a record under its id is its own, in a list with this mark.
+    fn owns(&self, record: &PaymentRecord, mark: Option<Mark>) -> bool {
+        let is_same_list = match mark {
+            Some(mark) => Mark::leading(record.nonce) == mark,
+            None => Mark::begun_by(record.nonce, &record.digest).is_none(),
+        };
+        is_same_list && (record.digest, record.calls.len()) == (self.digest, self.rows.len())
+    }
 }
 
 impl<'a> PayRun<'a> {
     /// Cuts a list, which must not be empty.
     pub fn new(key: &'a MemberKey, payment_id: &str, calls: &'a [String]) -> Result<Self> {
+        const TOO_LONG: &str = "the list is too long; split it";
         check_payment_id(payment_id)?;
         let (mut parts, mut start) = (Vec::<Part>::new(), 0);
         while start < calls.len() {
@@ -113,7 +97,7 @@ impl<'a> PayRun<'a> {
                 bytes <= ROOM_BYTES
             };
             let count = calls[start..].iter().take(MAX_ENVELOPE_CALLS).take_while(fits).count().max(1);
-            let id = part_id(payment_id, parts.len());
+            let id = id_at(payment_id, parts.len().try_into().context(TOO_LONG)?);
             ensure!(
                 id.len() <= MAX_PAYMENT_ID_BYTES,
                 "so many calls need a shorter payment id, to which `#N` can be added"
@@ -122,13 +106,12 @@ impl<'a> PayRun<'a> {
             let digest =
                 *Envelope::new(key.member, None, 0, Nonce::default(), None, &calls[rows.clone()])?.digest();
             start = rows.end;
-            parts.push(Part { payment_id: id, rows, digest, open: count, sent: None });
+            parts.push(Part { payment_id: id, rows, digest, open: count, sent: None, is_taken: false });
         }
         ensure!(!parts.is_empty(), "there is no call to send");
-        let whole = Hash::of_parts(&Vec::from_iter(parts.iter().map(|part| &part.digest.0[..])));
-        let envelopes = parts.len().try_into().context("the list is too long; split it")?;
-        let ([a, b, c, d, e], Hash([x, y, z, ..])) = (counted(envelopes, &parts[0].digest), whole);
-        Ok(Self { key, calls, parts, mark: [a, b, c, d, e, x, y, z], outcomes: vec![None; calls.len()] })
+        let mark = Mark::of(&Vec::from_iter(parts.iter().map(|part| part.digest))).context(TOO_LONG)?;
+        let mark = Some(mark).filter(|mark| mark.envelopes() > 1);
+        Ok(Self { key, calls, parts, mark, outcomes: vec![None; calls.len()] })
     }
 
     /// Sends what has not run, until every call has an outcome. The patience of `nodes` starts anew whenever one gets its
@@ -139,37 +122,60 @@ impl<'a> PayRun<'a> {
         chain_id: Hash,
         progress: impl Fn(usize),
     ) -> Result<(), Stop> {
-        let mut nodes = nodes.renewed();
-        let mut tip = nodes.tip(|served| *served == chain_id).await?;
-        self.learn(&nodes, tip, 0..1).await?;
-        if self.is_bound() {
-            self.learn(&nodes, tip, 1..self.parts.len()).await?;
-        } else {
-            self.vet(&nodes, tip).await?;
+        let mut began = nodes.renewed().agreed_tip(chain_id).await?;
+        loop {
+            let ended = self.pay(nodes, began, &progress).await;
+            let now = match &ended {
+                Ok(Some(now)) => Some(*now),
+                _ if self.heights().next().is_none() => None,
+                _ => tokio::time::timeout(LAST_LOOK, nodes.renewed().agreed_tip(chain_id))
+                    .await
+                    .ok()
+                    .and_then(Result::ok),
+            };
+            let Some(now) = now.filter(|now| now.follows_loss_since(began)) else { return ended.map(drop) };
+            // Any block that showed an outcome may be among the lost.
+            began = now;
+            self.outcomes.fill(None);
+            for part in &mut self.parts {
+                (part.open, part.sent, part.is_taken) = (part.rows.len(), None, false);
+            }
         }
+    }
+
+    /// Does that on the history that `began` is of. It stops early, with the new tip, if a recovery has lost blocks.
+    async fn pay(
+        &mut self,
+        nodes: &Nodes,
+        began: Tip,
+        progress: impl Fn(usize),
+    ) -> Result<Option<Tip>, Stop> {
+        self.open(nodes, began).await?;
+        let (mut nodes, chain_id) = (nodes.renewed(), began.chain_id);
+        let mut tip = nodes.agreed_tip(chain_id).await?;
         let status =
             nodes.renewed().retry(async |client: Client| client.on_chain(chain_id).status().await).await?;
         let block = status.rules.capacity.unwrap_or(0).saturating_mul(status.block_time_ms) / 1000;
         let window = block.saturating_mul(WINDOW_BLOCKS).clamp(WINDOW.0, WINDOW.1) as usize;
         let (post, mut left, mut moved_at) = (Post::new(&nodes, chain_id), usize::MAX, tip.height);
         let mut refusal = None;
-        loop {
+        while !tip.follows_loss_since(began) {
             let open = self.parts.iter().map(|part| part.open).sum();
             if std::mem::replace(&mut left, open) > open {
                 (nodes, moved_at, refusal) = (nodes.renewed(), tip.height, None);
                 progress(self.calls.len() - open);
             }
-            if open == 0 {
-                return Ok(());
+            if self.parts.iter().all(|part| part.open == 0 || part.is_taken) {
+                return self.check_none_is_taken().map(|()| None);
             }
             let due = self.sign_due(tip, window, moved_at).map_err(Stop::Unknown)?;
             let sent = stream::iter(&due).map(|call| post.send(call, tip.height)).buffered(AT_ONCE);
             refusal = sent.fold(refusal, async |last, sent| sent.err().or(last)).await;
             let next = async {
-                nodes.reach(tip.height + 1).await?;
-                // The deciding nodes then show that block, so one node's word for it is enough here.
-                let now = nodes.tip(|served| *served == chain_id).await?;
-                tip = Tip { height: now.height.max(tip.height + 1), ..now };
+                tip = nodes.tip_after(tip).await?;
+                if tip.follows_loss_since(began) {
+                    return Ok(());
+                }
                 let sent = self.parts.iter().enumerate().filter(|(_, part)| part.sent.is_some());
                 self.learn(&nodes, tip, Vec::from_iter(sent.map(|(index, _)| index))).await
             };
@@ -179,6 +185,25 @@ impl<'a> PayRun<'a> {
                 return Err(Stop::Unknown(reason.or(refusal.map(Into::into)).unwrap_or(error)));
             }
         }
+        Ok(Some(tip))
+    }
+
+    fn check_none_is_taken(&self) -> Result<(), Stop> {
+        let name = |Part { rows, payment_id, .. }: &Part| {
+            format!("payments {} to {} need the id {payment_id:?}", rows.start + 1, rows.end)
+        };
+        match &Vec::from_iter(self.parts.iter().filter(|part| part.is_taken).map(name))[..] {
+            [] => Ok(()),
+            taken => Err(Stop::Stuck(format!(
+                "{}, which other calls have taken. Send only those under a new id, and this file no more",
+                taken.join(", and ")
+            ))),
+        }
+    }
+
+    /// The block of each outcome that is known.
+    fn heights(&self) -> impl Iterator<Item = Height> {
+        self.outcomes.iter().flatten().filter_map(|call| call.height)
     }
 
     /// What a node says that the first call without an outcome waits for.
@@ -194,12 +219,13 @@ impl<'a> PayRun<'a> {
 
     /// Whether the ledger has the record of the first envelope, which ties the id to this list.
     fn is_bound(&self) -> bool {
-        self.parts[0].open < self.parts[0].rows.len()
+        self.parts[0].has_record()
     }
 
     fn envelope(&self, part: &Part, tip: Tip) -> Arc<Envelope> {
         let mut nonce: [u8; 16] = rand::random();
-        nonce[..size_of::<Mark>()].copy_from_slice(&self.mark);
+        let start = self.mark.as_ref().map_or(&ONLY_ENVELOPE[..], |mark| &mark.0);
+        nonce[..start.len()].copy_from_slice(start);
         let (expires, id) = (tip.height.saturating_add(PROMISED_EXPIRY), Some(part.payment_id.clone()));
         Envelope::new(
             self.key.member,
@@ -212,24 +238,6 @@ impl<'a> PayRun<'a> {
         .expect("it was cut to fit")
     }
 
-    /// Has the nodes check every call before any is signed, since an id cannot be tied to a mended list.
-    async fn vet(&self, nodes: &Nodes, tip: Tip) -> Result<(), Stop> {
-        let check = async |part: &Part| {
-            let call = self.envelope(part, tip).calls(Some(self.key.key.public()), Default::default()).next();
-            let unsigned = &Unsigned::of(&call.expect("it has one"));
-            let ask = async |client: Client| client.on_chain(tip.chain_id).check(unsigned, tip.height).await;
-            nodes.renewed().retry(ask).await.map_err(|error| match error {
-                error if error.is(Cause::PaymentIdReused) => Stop::Reused(part.payment_id.clone()),
-                Error::Refused(problem) if !problem.is_retryable() => {
-                    let place = problem.call.map(|it| part.rows.start + usize::from(it));
-                    Stop::Refused(place.filter(|it| part.rows.contains(it)), problem)
-                }
-                error => error.into(),
-            })
-        };
-        stream::iter(&self.parts).map(check).buffered(AT_ONCE).try_collect().await
-    }
-
     /// Takes in the records of these envelopes.
     async fn learn(
         &mut self,
@@ -238,18 +246,35 @@ impl<'a> PayRun<'a> {
         which: impl IntoIterator<Item = usize>,
     ) -> Result<(), Stop> {
         let (member, parts) = (self.key.member, &self.parts);
+        // Nodes that are behind those which showed an outcome would seem to have lost it.
+        let tip = Tip { height: self.heights().fold(tip.height, Height::max), ..tip };
         let ask = async |index: usize| {
+            let nodes = if parts[index].sent.is_none() { nodes.renewed() } else { nodes.clone() };
             Ok::<_, Error>((index, nodes.payment_record(tip, member, &parts[index].payment_id).await?))
         };
         let records: Vec<_> = stream::iter(which).map(ask).buffered(AT_ONCE).try_collect().await?;
-        let must_match = self.parts.len() > 1;
         for (index, record) in records {
-            let (Some(record), part) = (record, &mut self.parts[index]) else { continue };
-            let is_same_list = !must_match || record.nonce.0.starts_with(&self.mark);
-            if (record.digest, record.calls.len()) != (part.digest, part.rows.len()) || !is_same_list {
-                return Err(Stop::Reused(part.payment_id.clone()));
+            let part = &mut self.parts[index];
+            let (is_used, record) = (record.is_some(), record.filter(|it| part.owns(it, self.mark)));
+            let open = record
+                .as_ref()
+                .map_or(part.rows.len(), |it| it.calls.iter().filter(|it| it.is_none()).count());
+            if open > part.open {
+                return Err(Stop::Stuck(format!(
+                    "the record of {:?} has gone while this ran, so sending it again could pay twice; find its payments \
+                     in your statements",
+                    part.payment_id
+                )));
             }
-            part.open = record.calls.iter().filter(|call| call.is_none()).count();
+            let Some(record) = record else {
+                if is_used && index == 0 {
+                    return Err(Stop::Reused(part.payment_id.clone()));
+                }
+                part.is_taken = is_used;
+                part.sent.take_if(|_| is_used);
+                continue;
+            };
+            part.open = open;
             part.sent.take_if(|_| part.open == 0);
             self.outcomes.splice(part.rows.clone(), record.calls);
         }
@@ -265,7 +290,7 @@ impl<'a> PayRun<'a> {
             let part = &self.parts[index];
             let is_due = match part.sent {
                 Some((_, at)) => tip.height >= (at.max(moved_at) + IDLE_BLOCKS).min(at + LONGEST_BLOCKS),
-                None => part.open > 0 && flying < window,
+                None => part.open > 0 && !part.is_taken && flying < window,
             };
             if !is_due {
                 continue;
@@ -320,58 +345,5 @@ impl Post {
             rests.store(height + LONGEST_BLOCKS, Relaxed);
         }
         last
-    }
-}
-
-impl Nodes {
-    /// The outcome of each call under a payment id, with those of a list's later envelopes. An envelope of which nothing
-    /// has run stands as one call without an outcome.
-    pub async fn paid(
-        &self,
-        tip: Tip,
-        member: PublicKey,
-        id: &str,
-    ) -> Result<Vec<Option<TransactionStatus>>, Error> {
-        let Some(first) = self.payment_record(tip, member, id).await? else { return Ok(vec![None]) };
-        let envelopes = u16::from_be_bytes(first.nonce.0.as_chunks().0[0]);
-        let is_list = first.nonce.0.starts_with(&counted(envelopes, &first.digest));
-        let ask = async |place| {
-            let record = self.renewed().payment_record(tip, member, &part_id(id, place)).await?;
-            Ok::<_, Error>(record.map_or(vec![None], |it| it.calls))
-        };
-        let later = stream::iter(1..if is_list { envelopes.into() } else { 1 }).map(ask).buffered(AT_ONCE);
-        Ok([first.calls, later.try_concat().await?].concat())
-    }
-
-    /// What has run under a member's payment id, at `tip` or later. It counts once the deciding nodes give the same.
-    pub async fn payment_record(
-        &self,
-        tip: Tip,
-        member: PublicKey,
-        id: &str,
-    ) -> Result<Option<PaymentRecord>, Error> {
-        let ask = async |client: Client| {
-            let shown = client.on_chain(tip.chain_id).payment_id(&member, id, tip.height).await?;
-            Ok(shown.record.map(|mut record| {
-                record
-                    .calls
-                    .iter_mut()
-                    .flatten()
-                    .for_each(|it| *it = crate::sending::comparable(it.id, it.clone()));
-                record.calls.iter_mut().for_each(|call| drop(call.take_if(|it| it.height.is_none())));
-                record
-            }))
-        };
-        let concur = async |nodes: Self| {
-            Ok(nodes.concur(&ask, Clone::clone, false).await?.swap_remove(0).swap_remove(0))
-        };
-        // A failure invites another payment.
-        let may_stand_alone = |record: &Option<PaymentRecord>| {
-            record.iter().flat_map(|it| &it.calls).flatten().all(|call| call.status == Fate::Succeeded)
-        };
-        let record = self.seconded(Some(tip.chain_id), concur, may_stand_alone).await?;
-        let heights = record.iter().flat_map(|it| &it.calls).flatten().filter_map(|call| call.height);
-        self.cover(heights.max().unwrap_or(0)).await;
-        Ok(record)
     }
 }

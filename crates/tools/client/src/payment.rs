@@ -1,12 +1,18 @@
 //! Makes a transaction so that a repeat of the same request is never a second payment.
 
-use crate::{Client, Error, Nodes, Signer, Tip};
+use crate::{
+    Client, Error, Nodes, Signer, Tip,
+    nodes::SURVEY,
+    pay_run::PayRun,
+    payment_ids::{check_payment_id, check_visible},
+};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use std::{path::Path, time::Duration};
 use stepwise_types::{
     Envelope, Hash, Height, Nonce, PublicKey, Signing, Transaction, Void,
     limits::{EXPIRY_WINDOW, MAX_CALL_BYTES, MAX_LIFE_BLOCKS, MAX_PAYMENT_LIFE_BLOCKS, PROMISED_EXPIRY},
+    payment_list::ONLY_ENVELOPE,
 };
 
 /// A call to sign. With a nonce it may be a repeat.
@@ -37,6 +43,8 @@ pub struct Payment {
     pub chain_id: Hash,
     /// The transaction.
     pub transaction: Transaction,
+    /// A height that the chain had reached when it was made.
+    pub height: Height,
     /// The accepted loss that keeps it out of every new block, if one does.
     pub void: Option<Void>,
 }
@@ -83,7 +91,13 @@ impl MemberKey {
         chain_id: &Hash,
         starts: Option<Height>,
         given: Option<Nonce>,
+        payment_id: Option<&str>,
     ) -> Result<Nonce> {
+        check_form(given, payment_id)?;
+        if let Some(id) = payment_id {
+            check_visible(id)?;
+            return Ok(nonce_under_id());
+        }
         given.iter().try_for_each(|nonce| self.check_names_start(chain_id, starts, *nonce))?;
         ensure!(
             given.is_none_or(|nonce| suits(nonce, chain_id, self, starts)),
@@ -115,30 +129,54 @@ impl Order<'_> {
     /// Signs it, and sends no signature. A first copy with a flaw is refused.
     pub async fn sign(&self, nodes: &Nodes) -> Result<Payment> {
         let Self { call, keys: path, member, chain_id, starts, life, expires, nonce, payment_id } = *self;
+        check_form(nonce, payment_id)?;
         let keys = MemberKey::read(path, member)?;
-        let (tip, key) = match nonce {
+        let has_one_key = keys.len() == 1;
+        let (mut tip, key) = match nonce {
             Some(nonce) => find_first_signer(nodes, nonce, starts, chain_id, keys, path).await?,
             None => {
                 let tip = nodes.tip(|served| chain_id.is_none_or(|named| named == *served)).await?;
                 (tip, find_key(&nodes.renewed(), tip, keys, path, call).await?)
             }
         };
+        let mut has_run = false;
+        if nonce.is_none() && nodes.clients().len() == 2 {
+            // While one of two is away, the other still finds a flaw, and takes the payment.
+            let agreed = tokio::time::timeout(2 * SURVEY, nodes.renewed().agreed_tip(tip.chain_id)).await;
+            tip = agreed.ok().and_then(Result::ok).unwrap_or(tip);
+        }
+        if let Some(id) = payment_id {
+            let calls = [call.to_owned()];
+            let mut run = PayRun::new(&key, id, &calls)?;
+            run.open(nodes, tip).await?;
+            has_run = run.outcomes[0].is_some();
+        }
         let (starts, expires) = match life.filter(|_| starts.is_none()) {
             Some(life) => (Some(tip.height), tip.height.saturating_add(blocks_in(nodes, tip, life).await?)),
             None => (starts, expires.unwrap_or(tip.height.saturating_add(PROMISED_EXPIRY))),
         };
         check_life(starts, expires)?;
-        let nonce = nonce.unwrap_or_else(|| new_nonce(&tip.chain_id, &key, starts).after(tip.void));
-        key.check_names_start(&tip.chain_id, starts, nonce)?;
-        ensure!(
-            nonce.0.starts_with(&Nonce::MARK) || expires <= tip.height.saturating_add(2 * EXPIRY_WINDOW),
-            "with so late an expiry, the first copy may be a long-lived payment of 0.7.0, and this would be a second payment. \
-             Send the stored copy with --signed. If the first named no start, `stepwise tx sign` makes it again"
-        );
+        let nonce = match nonce {
+            Some(nonce) => nonce,
+            None if payment_id.is_some() => nonce_under_id().after(tip.void),
+            // Beside a tag, a name would leave so little to chance that a batch's payee could guess its other legs.
+            None if tip.void.is_some() && has_one_key && starts.is_none() => {
+                Nonce(rand::random()).after(tip.void)
+            }
+            None => new_nonce(&tip.chain_id, &key, starts).after(tip.void),
+        };
+        if self.nonce.is_some() {
+            key.check_names_start(&tip.chain_id, starts, nonce)?;
+            ensure!(
+                nonce.0.starts_with(&Nonce::MARK) || expires <= tip.height.saturating_add(2 * EXPIRY_WINDOW),
+                "with so late an expiry, the first copy may be a long-lived payment of 0.7.0, and this would be a second payment. \
+                 Send the stored copy with --signed. If the first named no start, `stepwise tx sign` makes it again"
+            );
+        }
         let unsigned = Transaction::unsigned(key.member, expires, nonce, call.to_owned());
         let transaction = key.sign(&tip.chain_id, named(Transaction { starts, ..unsigned }, payment_id)?)?;
-        if self.nonce.is_none() {
-            nodes.vet(tip, &transaction).await.map_err(Error::from)?;
+        if self.nonce.is_none() && !has_run {
+            nodes.renewed().vet(tip, &transaction).await.map_err(Error::from)?;
         }
         Ok(Payment::at(tip, transaction))
     }
@@ -151,7 +189,8 @@ impl Payment {
     }
 
     fn at(tip: Tip, transaction: Transaction) -> Self {
-        Self { chain_id: tip.chain_id, void: tip.void.filter(|void| void.covers(&transaction)), transaction }
+        let void = tip.void.filter(|void| void.covers(&transaction));
+        Self { chain_id: tip.chain_id, height: tip.height, void, transaction }
     }
 
     /// Whether its nonce names its chain, so that a repeat need not.
@@ -178,7 +217,7 @@ async fn blocks_in(nodes: &Nodes, tip: Tip, life: Duration) -> Result<Height> {
 /// An unsigned transaction under a payment id, if there is one. It is then an envelope of one call.
 pub fn named(unsigned: Transaction, payment_id: Option<&str>) -> Result<Transaction> {
     let Some(id) = payment_id else { return Ok(unsigned) };
-    crate::pay_run::check_payment_id(id)?;
+    check_payment_id(id)?;
     let Transaction { signer, starts, expires, nonce, call, signature, .. } = unsigned;
     let life = expires.saturating_sub(starts.unwrap_or(expires));
     ensure!(
@@ -207,6 +246,28 @@ fn new_nonce(chain_id: &Hash, key: &MemberKey, starts: Option<Height>) -> Nonce 
     let mut nonce: [u8; 16] = rand::random();
     nonce[..8].copy_from_slice(&Nonce::naming(chain_id, &key.member, starts));
     Nonce(nonce)
+}
+
+/// The nonce of a payment that has an id, which shows that it has.
+fn nonce_under_id() -> Nonce {
+    let mut nonce: [u8; 16] = rand::random();
+    nonce[..ONLY_ENVELOPE.len()].copy_from_slice(&ONLY_ENVELOPE);
+    Nonce(nonce)
+}
+
+/// A call with a payment id and the same call without one are two payments, whatever their nonce.
+fn check_form(given: Option<Nonce>, payment_id: Option<&str>) -> Result<()> {
+    let Some(nonce) = given else { return Ok(()) };
+    ensure!(
+        payment_id.is_none(),
+        "a payment id cannot be added to a payment that has a nonce, since that would be a second payment. To repeat \
+         one that had no id, leave out --payment-id; otherwise leave out --nonce"
+    );
+    ensure!(
+        !nonce.0.starts_with(&ONLY_ENVELOPE),
+        "the nonce is of a payment that has a payment id, so this would be a second payment; give that id in its place"
+    );
+    Ok(())
 }
 
 /// Whether a nonce names this chain, member and start, or none.

@@ -37,6 +37,11 @@ impl Tip {
     fn tag(&self) -> Option<NonceTag> {
         self.void.map(|void| void.nonce_tag)
     }
+
+    /// Whether a recovery has given up blocks since the chain was at `earlier`.
+    pub(crate) fn follows_loss_since(&self, earlier: Self) -> bool {
+        self.tag().is_some() && self.tag() != earlier.tag()
+    }
 }
 
 impl Nodes {
@@ -75,6 +80,27 @@ impl Nodes {
         match self.gather(async |node: Self| node.retry(&attempt).await, judge, SURVEY).await?[..] {
             [one, other, ..] => Err(Error::two_chains(one.chain_id, other.chain_id)),
             ref tips => Ok(tips[0]),
+        }
+    }
+
+    /// The tip of one chain by the deciding nodes. One of two could otherwise choose how long a payment lives.
+    pub async fn agreed_tip(&self, chain_id: Hash) -> Result<Tip, Error> {
+        self.deciding(async |nodes: Self| nodes.tip(|served| *served == chain_id).await).await
+    }
+
+    /// Waits until the deciding nodes are past `tip`, or have begun again after a loss, from whichever height.
+    pub(crate) async fn tip_after(&self, tip: Tip) -> Result<Tip, Error> {
+        loop {
+            let reached = timeout(SURVEY, self.reach(tip.height + 1)).await;
+            let now = self.agreed_tip(tip.chain_id).await?;
+            if now.height > tip.height || now.follows_loss_since(tip) {
+                return Ok(now);
+            }
+            reached.unwrap_or(Ok(()))?;
+            if Instant::now() >= self.deadline() {
+                return Err(not_yet(format!("the nodes agree on no block after {}", tip.height)));
+            }
+            sleep(PAUSE).await;
         }
     }
 

@@ -3,20 +3,25 @@
 use super::transaction::in_words;
 use crate::{
     arguments::Connection,
-    output::{Exit, Output, note, text},
+    output::{Exit, Output, note, request, text},
 };
 use anyhow::{Context, anyhow, bail};
 use serde::Serialize;
-use std::{fmt, path::Path};
+use serde_json::{Value, json};
+use std::{collections::BTreeMap, fmt, path::Path};
 use stepwise_client::{
-    pay_run::{PayRun, Stop},
+    Error, Nodes, Tip,
+    pay_run::PayRun,
     payment::MemberKey,
+    payment_ids::{Stop, check_payment_id},
 };
-use stepwise_offline::{Meter, PaymentOptions, read_payments};
+use stepwise_offline::{Meter, PaymentOptions, Payments, read_payments};
 use stepwise_types::{
     Hash, PublicKey,
-    api::{Fate, TransactionStatus},
+    api::{Cause, Fate, TransactionStatus},
 };
+
+const REPEAT: &str = "Run the same command again, which pays nothing twice";
 
 /// A file of payments, and who sends it.
 pub struct Sending<'a> {
@@ -60,23 +65,39 @@ impl Sending<'_> {
         let unsent = || format!("nothing of {} was sent this time", file.display());
         let payments = read_payments(file, options).with_context(unsent)?;
         let nodes = connection.for_reading()?;
-        let tip =
-            nodes.tip(|served| chain_id.is_none_or(|named| named == *served)).await.with_context(unsent)?;
-        let key =
-            MemberKey::find(&nodes, tip, keys, member, &payments.calls[0]).await.with_context(unsent)?;
+        let prepared = async {
+            let tip = nodes.tip(|served| chain_id.is_none_or(|named| named == *served)).await?;
+            let key = MemberKey::find(&nodes.renewed(), tip, keys, member, &payments.calls[0]).await?;
+            check_payment_id(payment_id)?;
+            // What has begun is finished as it is, whatever has become of its currencies.
+            if let Err(doubt) = payments.check_decimals(&ledgers_decimals(&nodes, tip, &payments).await?)
+                && nodes.renewed().payment_record(tip, key.member, payment_id).await?.is_none()
+            {
+                bail!(doubt);
+            }
+            Ok((tip, key))
+        };
+        let (tip, key) = prepared.await.map_err(|error| match is_inconclusive(&error) {
+            true => Exit::Retryable(text::plain(&format!("{}: {error:#}. {REPEAT}", unsent()))).into(),
+            false => error.context(unsent()),
+        })?;
         let mut run = PayRun::new(&key, payment_id, &payments.calls).with_context(unsent)?;
-        let total = payments.total.map(|total| format!(", which add up to {total} in the smallest unit"));
-        note(format_args!("sending {} payments{}", payments.calls.len(), total.unwrap_or_default()));
+        let totals =
+            payments.totals().map(|totals| format!(", which add up to {totals} in the smallest unit"));
+        note(format_args!(
+            "sending {} payments{}",
+            payments.calls.len(),
+            totals.as_deref().unwrap_or_default()
+        ));
 
         let meter = Meter::new("paying", payments.calls.len() as u64, "payments");
         let ended = run.finish(&connection.for_writing()?, tip.chain_id, |done| meter.set(done as u64)).await;
         drop(meter);
-        let trouble = match ended {
-            Ok(()) => None,
+        let advice = match ended {
+            Ok(()) => String::new(),
             Err(Stop::Refused(place, problem)) => {
                 let line = place.map(|it| format!("line {}: ", payments.lines[it])).unwrap_or_default();
-                let advice = payments
-                    .total
+                let advice = totals
                     .and(place)
                     .map(|_| ". Each column is a field of `transfer`, unless --map ignores it");
                 let cause = text::plain(&format!("{line}{problem}{}", advice.unwrap_or_default()));
@@ -86,14 +107,38 @@ impl Sending<'_> {
                 "{reused}. If this file has changed since it was first sent, send the first one again to finish it and \
                  see what it paid. Then send only the rest, under a new id"
             ),
-            Err(Stop::Unknown(error)) => Some(text::plain(&format!("{error:#}"))),
+            Err(Stop::Unsafe(cause)) => return Err(anyhow!(cause).context(unsent())),
+            Err(Stop::Stuck(cause)) => format!(": {cause}"),
+            Err(Stop::Unknown(error)) => format!(" ({}). {REPEAT}", text::plain(&format!("{error:#}"))),
         };
-        let advice = format!(
-            " ({}). Run the same command again, which pays nothing twice",
-            trouble.unwrap_or_default()
-        );
         Report::of(payment_id, key.member, payments.lines, run.outcomes).show(output, &advice)
     }
+}
+
+/// Whether an error rests on what some nodes have said at some height. It then shows nothing about an earlier try.
+pub fn is_inconclusive(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Stop::Unknown(_)))
+        || request(error).is_some_and(|error| !matches!(error, Error::Address(_)))
+}
+
+/// The decimals of those of a file's currencies that the ledger describes.
+async fn ledgers_decimals(
+    nodes: &Nodes,
+    tip: Tip,
+    payments: &Payments,
+) -> Result<BTreeMap<String, u8>, Error> {
+    let mut known = BTreeMap::new();
+    for currency in payments.scaled_currencies() {
+        let request = json!({ "currency": { "currency": currency } }).to_string();
+        let row: Value = match nodes.renewed().query(&request, tip.height).await {
+            Ok(answer) => serde_json::from_str(answer.result.get()).unwrap_or_default(),
+            Err(error) if error.is(Cause::BadQuery) || error.is(Cause::Forbidden) => continue,
+            Err(error) => return Err(error),
+        };
+        let decimals = row["decimals"].as_u64().and_then(|it| it.try_into().ok());
+        known.extend(decimals.map(|decimals| (currency.to_owned(), decimals)));
+    }
+    Ok(known)
 }
 
 /// Shows what has run under a payment id, which may be a whole file's.
@@ -104,11 +149,17 @@ pub async fn status(
     wait: std::time::Duration,
     output: Output,
 ) -> anyhow::Result<()> {
-    stepwise_client::pay_run::check_payment_id(payment_id)?;
+    check_payment_id(payment_id)?;
     let (nodes, began) = (connection.for_reading()?, std::time::Instant::now());
     let outcomes = loop {
         let nodes = nodes.renewed();
-        let outcomes = nodes.paid(nodes.tip(|_| true).await?, member, payment_id).await?;
+        let asked = async {
+            let tip = nodes.deciding(async |nodes: Nodes| nodes.tip(|_| true).await).await?;
+            nodes.paid(tip, member, payment_id).await
+        };
+        let unknown =
+            |error: Error| Exit::Retryable(format!("outcome unknown ({})", text::plain(&error.to_string())));
+        let outcomes = asked.await.map_err(unknown)?;
         if outcomes.iter().all(Option::is_some) || began.elapsed() >= wait {
             break outcomes;
         }

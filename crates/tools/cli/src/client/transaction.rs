@@ -1,6 +1,6 @@
 //! `tx`: sign and send transactions, and ask what became of them.
 
-use super::pay_run::{self, Sending};
+use super::pay_run::{self, Sending, is_inconclusive};
 use crate::{
     arguments::{Connection, duration},
     files::read_json,
@@ -16,6 +16,7 @@ use std::{
 use stepwise_client::{
     Nodes, Signer, Tip,
     payment::{MemberKey, Order, Payment, check_life, check_text, named},
+    payment_ids::Stop,
 };
 use stepwise_types::{
     Hash, Height, Nonce, NonceTag, PublicKey, Transaction,
@@ -52,8 +53,11 @@ pub struct Send {
     #[arg(long, value_name = "ID", env = "STEPWISE_MEMBER")]
     member: Option<PublicKey>,
     /// Your own name for the payment or the file, such as an invoice's number. For three days, sending it again runs nothing twice
-    #[arg(long, value_name = "TEXT", conflicts_with = "signed")]
+    #[arg(long, value_name = "TEXT", conflicts_with = "signed", overrides_with = "payment_id")]
     payment_id: Option<String>,
+    /// An earlier try under this payment id may have been sent, so no error of this one shows that nothing was paid
+    #[arg(long, requires = "payment_id", conflicts_with = "file", overrides_with = "again")]
+    again: bool,
     /// Send every payment of this file: CSV with the columns from, to and amount, or one call on each line. Safe to run again
     #[arg(long, value_name = "FILE", requires_all = ["key", "payment_id"],
         conflicts_with_all = ["call", "signed", "life", "starts", "expires", "nonce", "no_wait"])]
@@ -73,7 +77,7 @@ pub struct Send {
     #[arg(long, requires = "expires")]
     nonce: Option<Nonce>,
     /// Sign for no other chain than this. A nonce that `tx send` did not choose needs it
-    #[arg(long, value_name = "HASH")]
+    #[arg(long, value_name = "HASH", overrides_with = "chain_id")]
     chain_id: Option<Hash>,
     /// Send a transaction that `tx sign` printed
     #[arg(long, value_name = "FILE", conflicts_with_all = ["call", "life", "starts", "expires", "nonce", "chain_id"])]
@@ -101,17 +105,20 @@ impl Send {
             let advice = "with --life, give all of --starts, --expires and --nonce, or none\n";
             clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, advice).exit();
         }
-        let is_first_copy = self.signed.is_none() && self.nonce.is_none();
-        let payment @ Payment { chain_id, transaction, void } = &match self.prepare().await {
+        let is_first_copy = self.signed.is_none() && self.nonce.is_none() && !self.again;
+        let payment @ Payment { chain_id, transaction, void, height } = &match self.prepare().await {
             Ok(prepared) => prepared,
-            Err(error) if is_first_copy && self.payment_id.is_some() => {
-                return Err(error.context("nothing was sent this time"));
-            }
-            Err(error) if is_first_copy => return Err(error.context("nothing was sent")),
-            Err(error) => bail!(Exit::Retryable(format!(
-                "outcome unknown: nothing was sent this time ({error:#}). Do not sign the call afresh if it was ever sent"
-            ))),
+            Err(error) => return Err(self.unsent(error, is_first_copy)),
         };
+        let tip = Tip { chain_id: *chain_id, height: *height, void: None };
+        match self.connection.for_reading()?.ran_under_id(tip, transaction).await {
+            Ok(Some(status)) if self.no_wait && status.status == Fate::Succeeded => {
+                return accept(status.id, output);
+            }
+            Ok(Some(status)) => return report(&status, output),
+            Ok(None) => {}
+            Err(stop) => return Err(self.unsent(stop.into(), is_first_copy)),
+        }
         if let Some(void) = void {
             note(format!(
                 "no new block can hold it, since the operators have accepted a loss. Wait for its outcome, and sign new \
@@ -131,24 +138,45 @@ impl Send {
         } else {
             nodes.finalize(chain_id, transaction).await
         };
+        let result = match result {
+            Ok(status) if status.status == Fate::Pending => return accept(id, output),
+            Ok(status) => by_its_record(&nodes.renewed(), tip, transaction, status).await,
+            Err(error) => Err(error.into()),
+        };
         match result {
-            Ok(status) if status.status == Fate::Pending => {
-                output.announce(&Accepted { id }, id);
-                Ok(())
-            }
-            Ok(status) => report(&as_it_ran(&nodes, payment, status).await, output),
+            Ok(status) => report(&status, output),
             Err(error) => {
                 // Writing to a closed stderr succeeds, so the caller may not have seen them there.
                 let mut document = json!(TransactionStatus::not_run(id, Fate::Unknown));
                 document["repeat"] = repeat.as_str().into();
                 output.announce(&document, format!("{id} outcome unknown ({repeat})"));
+                let warning = match transaction.payment_key() {
+                    Some(_) => "Do not send the call under another id",
+                    None => "Do not sign the call afresh",
+                };
                 bail!(Exit::Retryable(format!(
-                    "outcome unknown ({}). Do not sign the call afresh. To learn the outcome, send it again \
-                     with {repeat}, or from its file",
+                    "outcome unknown ({}). {warning}. To learn the outcome, send it again with {repeat}, or from its file",
                     text::plain(&error.to_string())
                 )))
             }
         }
+    }
+
+    /// The error of a try that has sent nothing. It is final only if no earlier try can have paid.
+    fn unsent(&self, error: anyhow::Error, is_first_copy: bool) -> anyhow::Error {
+        let is_reused = matches!(error.downcast_ref(), Some(Stop::Reused(_)));
+        let advice = match &self.payment_id {
+            None if is_first_copy => return error.context("nothing was sent"),
+            _ if is_reused || is_first_copy && !is_inconclusive(&error) => {
+                return error.context("nothing was sent this time");
+            }
+            Some(_) if self.nonce.is_none() => {
+                "Send the call again under the same id, which pays nothing twice"
+            }
+            _ => "Do not sign the call afresh if it was ever sent",
+        };
+        let cause = text::plain(&format!("{error:#}"));
+        Exit::Retryable(format!("outcome unknown: nothing was sent this time ({cause}). {advice}")).into()
     }
 
     async fn prepare(&self) -> anyhow::Result<Payment> {
@@ -174,25 +202,39 @@ impl Send {
     }
 }
 
-/// A repeat under a payment id has an id of its own. The feed and statements know the id under which the call ran.
-async fn as_it_ran(
+fn accept(id: Hash, output: Output) -> anyhow::Result<()> {
+    output.announce(&Accepted { id }, id);
+    Ok(())
+}
+
+/// How a payment has ended, given how this copy has. Under a payment id, another copy may have run or may yet.
+async fn by_its_record(
     nodes: &Nodes,
-    Payment { chain_id, transaction, .. }: &Payment,
+    tip: Tip,
+    transaction: &Transaction,
     status: TransactionStatus,
-) -> TransactionStatus {
-    let first = async {
-        let (envelope, tip) =
-            (transaction.envelope()?, Tip { chain_id: *chain_id, height: status.height?, void: None });
-        let record = nodes.payment_record(tip, transaction.signer, envelope.payment_id()?).await.ok()??;
-        (record.digest == *envelope.digest()).then_some(record.calls)?.pop()?
-    };
-    first.await.unwrap_or(status)
+) -> anyhow::Result<TransactionStatus> {
+    if transaction.payment_key().is_none() {
+        return Ok(status);
+    }
+    let tip = Tip { height: status.height.unwrap_or(transaction.expires), ..tip };
+    match nodes.ran_under_id(tip, transaction).await {
+        Ok(Some(ran)) => Ok(ran),
+        // The deciding nodes have shown that outcome, and it only lacks the id under which the call ran.
+        _ if status.height.is_some() => Ok(status),
+        Ok(None) => bail!("this copy has expired, but another under the same payment id may still run"),
+        Err(stop) => Err(stop.into()),
+    }
 }
 
 /// What makes `tx send` sign the same payment again, given its call and key.
 fn repeat_options(payment: &Payment) -> String {
     if let Some(id) = payment.transaction.envelope().and_then(|it| it.payment_id()) {
-        return format!("--payment-id='{}' --chain-id {}", id.replace('\'', r"'\''"), payment.chain_id);
+        return format!(
+            "--payment-id='{}' --chain-id {} --again",
+            id.replace('\'', r"'\''"),
+            payment.chain_id
+        );
     }
     let Transaction { starts, expires, nonce, .. } = &payment.transaction;
     let starts = starts.map(|starts| format!("--starts {starts} ")).unwrap_or_default();
@@ -235,7 +277,9 @@ impl Sign {
         check_text(&self.call)?;
         check_life(self.starts, self.expires)?;
         let key = MemberKey::new(Signer::read_file(&self.key)?, self.member);
-        let nonce = key.offline_nonce(&self.chain_id, self.starts, self.nonce)?.ending_in(self.nonce_tag);
+        let nonce = key
+            .offline_nonce(&self.chain_id, self.starts, self.nonce, self.payment_id.as_deref())?
+            .ending_in(self.nonce_tag);
         let unsigned = Transaction::unsigned(key.member, self.expires, nonce, self.call);
         let unsigned = named(Transaction { starts: self.starts, ..unsigned }, self.payment_id.as_deref())?;
         let transaction = key.sign(&self.chain_id, unsigned)?;

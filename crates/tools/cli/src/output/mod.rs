@@ -5,7 +5,7 @@ pub mod postings;
 pub mod status;
 pub mod text;
 
-pub use exit::{Exit, is_retryable};
+pub use exit::{Exit, is_retryable, request};
 
 use serde::Serialize;
 use serde_json::json;

@@ -78,15 +78,21 @@ impl Map {
 }
 
 impl Amount {
-    /// The smallest units in `cell`, where the field `by` is `chooser`.
-    pub fn read(&self, field: &str, cell: &str, chooser: &str) -> Result<String, String> {
+    /// The decimal mark and the number of decimals, where the field `by` is `chooser`.
+    pub fn notation(&self, field: &str, chooser: &str) -> Result<(char, u8), String> {
         let decimals = match &self.decimals {
             Decimals::Always(count) => count,
             Decimals::Each(counts) => counts.get(chooser).ok_or_else(|| {
                 format!("`amounts.{field}` does not give the decimals for {}", shown(chooser))
             })?,
         };
-        in_smallest_unit(cell, self.decimal_mark, (*decimals).into())
+        Ok((self.decimal_mark, *decimals))
+    }
+
+    /// The smallest units in `cell`, where the field `by` is `chooser`.
+    pub fn read(&self, field: &str, cell: &str, chooser: &str) -> Result<String, String> {
+        let (mark, decimals) = self.notation(field, chooser)?;
+        in_smallest_unit(cell, mark, decimals.into())
             .map_err(|cause| format!("`{field}` is {}, {cause}", shown(cell)))
     }
 }

@@ -4,9 +4,7 @@ use super::{Map, Sheet, amount::in_smallest_unit};
 use crate::{
     Error,
     genesis::import::{
-        MAX_BAD_LINES, MAX_ROW_BYTES,
-        cells::Cell,
-        first_line,
+        Expected, MAX_BAD_LINES, MAX_ROW_BYTES, first_line,
         marks::is_marked,
         row::{damage, shown},
     },
@@ -15,6 +13,7 @@ use crate::{
 use serde::de::IgnoredAny;
 use serde_json::Value;
 use std::{
+    collections::BTreeMap,
     fs::File,
     path::{Path, PathBuf},
 };
@@ -25,6 +24,9 @@ const MAX_FILE_BYTES: u64 = 1 << 30;
 
 /// The fields of a transfer that every row has, in the order in which its call has them.
 const NEEDED: [&str; 3] = ["from", "to", "amount"];
+
+/// The currency of a row that names none.
+const DEFAULT_CURRENCY: &str = "MRW";
 
 /// How to read a file of payments in CSV.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -38,9 +40,9 @@ pub struct PaymentOptions {
     /// Names the file's columns, those to ignore, and each currency's decimals, as for `genesis import`
     #[arg(long, value_name = "FILE", requires = "file")]
     pub map: Option<PathBuf>,
-    /// Send nothing unless the amounts add up to this, in the smallest unit. Take it from the system that wrote the file
+    /// Send nothing unless the amounts add up to this, in the smallest unit, or for several currencies to EUR=1250,JPY=300
     #[arg(long, value_name = "TOTAL", requires = "file")]
-    pub expect_total: Option<u128>,
+    pub expect_total: Option<Expected>,
 }
 
 /// A file's payments, in its order.
@@ -50,8 +52,56 @@ pub struct Payments {
     pub calls: Vec<String>,
     /// The line on which each begins.
     pub lines: Vec<u64>,
-    /// The sum of the amounts in their smallest units, if the file is CSV.
-    pub total: Option<u128>,
+    /// Empty unless the file is CSV.
+    currencies: BTreeMap<String, Currency>,
+    /// Whether the user has given each currency its own decimals.
+    has_own_decimals: bool,
+}
+
+/// The rows in one currency.
+#[derive(Debug, Default, PartialEq)]
+struct Currency {
+    /// With which its amounts were read.
+    decimals: u8,
+    /// In the smallest unit.
+    total: u128,
+}
+
+impl Payments {
+    /// The sum of the amounts as `--expect-total` takes it, if the file is CSV.
+    pub fn totals(&self) -> Option<String> {
+        let named = |(name, it): (&String, &Currency)| match self.currencies.len() {
+            1 => it.total.to_string(),
+            _ => format!("{name}={}", it.total),
+        };
+        Some(Vec::from_iter(self.currencies.iter().map(named)).join(",")).filter(|it| !it.is_empty())
+    }
+
+    /// The currencies whose amounts the file does not give in the smallest unit.
+    pub fn scaled_currencies(&self) -> impl Iterator<Item = &str> {
+        self.currencies.iter().filter(|(_, it)| it.decimals > 0).map(|(name, _)| name.as_str())
+    }
+
+    /// Refuses amounts that were read with other decimals than the ledger's. One number serves several currencies only
+    /// if the ledger confirms it for each.
+    pub fn check_decimals(&self, of_ledger: &BTreeMap<String, u8>) -> Result<(), Error> {
+        for name in self.scaled_currencies() {
+            let used = self.currencies[name].decimals;
+            let doubt = match of_ledger.get(name) {
+                Some(own) if *own != used => format!("the ledger gives it {own}"),
+                None if self.currencies.len() > 1 && !self.has_own_decimals => {
+                    "the ledger does not say how many it has".to_owned()
+                }
+                _ => continue,
+            };
+            return Err(Error::Refused(format!(
+                "amounts in {} would be read with {used} decimals, and {doubt}. Correct --decimals, or give each \
+                 currency its decimals in --map, with `by = \"currency\"`",
+                shown(name)
+            )));
+        }
+        Ok(())
+    }
 }
 
 /// Reads a whole file, and refuses it if any line is in doubt.
@@ -65,11 +115,15 @@ pub fn read_payments(path: &Path, options: &PaymentOptions) -> Result<Payments, 
     let map = options.map.as_deref().map(Map::read).transpose()?.unwrap_or_default();
     let (mut lines, meter) = (Lines::new(file, MAX_ROW_BYTES)?, Meter::of_bytes("reading", size));
     let (mut next, mut payments, mut errors) = (first_line(&mut lines)?, Payments::default(), Vec::new());
-    let sheet = next.take_if(|line| !line.text.trim_start().starts_with(['{', '[']));
+    let describes_csv = options.decimals.is_some() || options.map.is_some() || options.expect_total.is_some();
+    let is_json = |line: &Line| {
+        let text = line.text.trim_start();
+        text.starts_with(['{', '[']) || !describes_csv && text.starts_with(['#', '/'])
+    };
+    let sheet = next.take_if(|line| !is_json(line));
     let sheet = sheet.map(|first| find_sheet(first, &mut lines, &map, options)).transpose()?;
-    if sheet.is_none()
-        && (options.decimals.is_some() || options.map.is_some() || options.expect_total.is_some())
-    {
+    payments.has_own_decimals = map.amounts.get("amount").is_some_and(|it| it.by.is_some());
+    if next.is_some() && describes_csv {
         return Err(Error::Refused(
             "--decimals, --map and --expect-total describe CSV, which this is not".to_owned(),
         ));
@@ -84,7 +138,7 @@ pub fn read_payments(path: &Path, options: &PaymentOptions) -> Result<Payments, 
         (lines.bytes() <= MAX_FILE_BYTES).then_some(()).ok_or_else(too_large)?;
         meter.set(lines.bytes());
         let read = match &sheet {
-            Some(sheet) => transfer(sheet, &line, &map, options, payments.total.get_or_insert(0)),
+            Some(sheet) => transfer(sheet, &line, &map, options, &mut payments.currencies),
             None => call(&line.text),
         };
         match read {
@@ -95,14 +149,15 @@ pub fn read_payments(path: &Path, options: &PaymentOptions) -> Result<Payments, 
             Err(cause) => errors.push(Error::line(line.number, cause).to_string()),
         }
     }
-    match (payments.total, options.expect_total) {
-        _ if !errors.is_empty() => Err(Error::Refused(errors.join("\n"))),
-        _ if payments.calls.is_empty() => Err(Error::Refused("the file holds no payments".to_owned())),
-        (Some(total), Some(expected)) if total != expected => Err(Error::Refused(format!(
-            "the file's total is {total}, not {expected}, so it is cut short, misread or not the one meant"
-        ))),
-        _ => Ok(payments),
+    if !errors.is_empty() {
+        return Err(Error::Refused(errors.join("\n")));
+    } else if payments.calls.is_empty() {
+        return Err(Error::Refused("the file holds no payments".to_owned()));
     }
+    let totals = payments.currencies.iter().map(|(name, it)| (name.clone(), it.total.to_string()));
+    let totals = BTreeMap::from_iter(totals);
+    options.expect_total.iter().try_for_each(|expected| expected.check(&totals))?;
+    Ok(payments)
 }
 
 fn find_sheet<'a>(
@@ -129,6 +184,9 @@ fn call(line: &str) -> Result<Option<String>, String> {
     match line.trim().trim_start_matches('\u{feff}') {
         "" => Ok(None),
         text if text.starts_with('[') => Err("write one call on each line, as `jq -c '.[]'` does".to_owned()),
+        text if text.starts_with(['#', '/']) => {
+            Err("it is a comment, which JSON cannot have; remove it".to_owned())
+        }
         text => match serde_json::from_str::<IgnoredAny>(text) {
             Ok(_) => Ok(Some(text.to_owned())),
             Err(error) => Err(format!("it is not one call in JSON: {error}")),
@@ -142,70 +200,108 @@ fn transfer(
     line: &Line,
     map: &Map,
     options: &PaymentOptions,
-    total: &mut u128,
+    currencies: &mut BTreeMap<String, Currency>,
 ) -> Result<Option<String>, String> {
-    let is_whole = !line.ending.is_empty() || !may_be_cut(sheet, &line.text, options);
-    let Some(cells) = sheet.cells((&line.text, is_whole), options.expect_total.is_some())? else {
-        return Ok(None);
+    let has_total = options.expect_total.is_some();
+    let Some(cells) = sheet.cells((&line.text, true), has_total)? else { return Ok(None) };
+    let is_spaced = cells[1..].iter().all(|cell| cell.text.is_empty() || cell.text.starts_with(' '));
+    let mut row = BTreeMap::new();
+    for (place, (field, cell)) in sheet.fields.iter().zip(&cells).enumerate() {
+        let text =
+            if is_spaced && place > 0 { cell.text.strip_prefix(' ').unwrap_or_default() } else { &cell.text };
+        match field.as_deref().filter(|_| !text.trim().is_empty()) {
+            Some("") => return Err(format!("{} stands in a column without a name", shown(text.trim()))),
+            Some(field) => drop(row.insert(field, text)),
+            None => {}
+        }
+    }
+    let cell_of = |field: &str| row.get(field).map(|text| text.trim());
+    let notation_of = |field: &str| match map.amounts.get(field) {
+        Some(amount) => amount.notation(field, amount.by.as_deref().and_then(cell_of).unwrap_or("")),
+        None => Ok((if options.decimal_comma { ',' } else { '.' }, options.decimals.unwrap_or(0))),
     };
-    let filled = sheet.fields.iter().zip(&cells).filter(|(_, cell)| !cell.text.trim().is_empty());
-    let mut filled = Vec::from_iter(filled.filter_map(|(field, cell)| Some((field.as_deref()?, cell))));
-    filled
-        .sort_by_key(|(field, _)| (NEEDED.iter().position(|it| it == field).unwrap_or(NEEDED.len()), *field));
-    let cell_of = |field| filled.iter().find(|it| it.0 == field).map(|(_, cell)| cell.text.trim());
-    if let Some(field) = NEEDED.into_iter().find(|field| cell_of(*field).is_none()) {
+
+    // Many programs leave out the last line ending, but so does a copy that was interrupted.
+    if line.ending.is_empty() && cells.last().is_some_and(|cell| !cell.quoted) {
+        let is_whole = match sheet.fields.last().and_then(Option::as_deref) {
+            Some("amount") => {
+                has_total || has_all_decimals(cell_of("amount").unwrap_or(""), notation_of("amount")?)
+            }
+            Some(_) => false,
+            None => has_total,
+        };
+        if !is_whole {
+            return Err(
+                "the file stops with no line ending, so it may be cut short inside this row; if the row is \
+                        whole, end its line"
+                    .to_owned(),
+            );
+        }
+    }
+    if let Some(field) = NEEDED.into_iter().find(|field| !row.contains_key(field)) {
         return Err(format!("`{field}` is empty; if this is a total or a note, remove the line"));
     }
     let mut fields = Vec::new();
-    for &(field, cell) in &filled {
-        let text = cell.text.trim();
-        let value = match (field, map.amounts.get(field)) {
-            ("", _) => return Err(format!("{} stands in a column without a name", shown(text))),
-            (_, Some(amount)) => {
-                amount.read(field, text, amount.by.as_deref().and_then(cell_of).unwrap_or(""))?
-            }
-            ("amount", None) => {
-                let (mark, decimals) =
-                    (if options.decimal_comma { ',' } else { '.' }, options.decimals.unwrap_or(0));
-                let refuse = |cause| {
-                    format!("`amount` is {}, {cause}; see --decimals and --decimal-comma", shown(text))
-                };
-                in_smallest_unit(text, mark, decimals.into()).map_err(refuse)?
-            }
-            _ => as_it_stands(field, cell)?,
+    for field in NEEDED.into_iter().chain(row.keys().copied().filter(|field| !NEEDED.contains(field))) {
+        let value = match field == "amount" || map.amounts.contains_key(field) {
+            true => amount(field, row[field].trim(), notation_of(field)?)?,
+            false => text(field, row[field])?.to_owned(),
         };
         if field == "amount" {
-            let sum = value.parse().ok().and_then(|amount| total.checked_add(amount));
-            *total =
-                sum.ok_or_else(|| format!("`amount` is {}, which is negative or too large", shown(text)))?;
+            let (name, (_, decimals)) =
+                (cell_of("currency").unwrap_or(DEFAULT_CURRENCY), notation_of(field)?);
+            let currency = currencies.entry(name.to_owned()).or_insert(Currency { decimals, total: 0 });
+            let sum = value.parse().ok().and_then(|amount| currency.total.checked_add(amount));
+            let refuse = || format!("`amount` is {}, which is negative or too large", shown(row[field]));
+            currency.total = sum.ok_or_else(refuse)?;
+            if currency.decimals != decimals {
+                return Err(format!("earlier amounts in {} have other decimals", shown(name)));
+            }
         }
         fields.push(format!("{}:{}", Value::from(field), Value::from(value)));
     }
     Ok(Some(format!("{{\"transfer\":{{{}}}}}", fields.join(","))))
 }
 
-/// Many programs leave out the last line ending. That is in doubt only if the line could end inside an account or an amount.
-fn may_be_cut(sheet: &Sheet, line: &str, options: &PaymentOptions) -> bool {
-    let last = line.rsplit(sheet.delimiter.0).next().unwrap_or_default();
-    let decimals = last.rsplit_once(if options.decimal_comma { ',' } else { '.' }).map(|(_, it)| it.len());
-    match sheet.fields.last().and_then(Option::as_deref) {
-        Some("amount") => decimals.is_none() || decimals != options.decimals.map(usize::from),
-        Some("from" | "to" | "currency") => true,
-        _ => false,
+fn has_all_decimals(amount: &str, (mark, decimals): (char, u8)) -> bool {
+    decimals > 0
+        && amount.rsplit_once(mark).is_some_and(|(_, fraction)| fraction.len() == usize::from(decimals))
+}
+
+/// An amount in the smallest unit.
+fn amount(field: &str, text: &str, (mark, decimals): (char, u8)) -> Result<String, String> {
+    let refuse = |cause| format!("`{field}` is {}, {cause}; see --decimals and --decimal-comma", shown(text));
+    let units = in_smallest_unit(text, mark, decimals.into()).map_err(refuse)?;
+    if decimals >= 3 && !text.contains(mark) && text.matches([',', '.']).count() == 1 {
+        return Err(refuse("whose mark may group thousands or begin the decimals".to_owned()));
     }
+    Ok(units)
 }
 
 /// An account or a reference. One that another program seems to have changed could name the wrong payee or invoice.
-fn as_it_stands(field: &str, Cell { text, quoted }: &Cell) -> Result<String, String> {
-    let guarded = is_marked(text).then_some("seems to be escaped, or guarded against spreadsheets");
-    match damage(text).or(guarded).filter(|_| !quoted) {
-        Some(doubt) => Err(format!(
-            "`{field}` is {}, which {doubt}; mend it, or quote the cell if it is meant",
-            shown(text)
-        )),
-        None => Ok(text.to_string()),
-    }
+/// Quotes settle nothing, since some programs put them around every cell.
+fn text<'t>(field: &str, cell: &'t str) -> Result<&'t str, String> {
+    // Another account's id may differ in just its padding.
+    let text = if NEEDED.contains(&field) { cell } else { cell.trim() };
+    let is_guarded = match text.strip_prefix('"') {
+        Some(rest) => rest.ends_with('"'),
+        None => is_marked(text),
+    };
+    let doubt = if text.contains(['\0', '\u{200b}', '\u{feff}']) {
+        Some("has an invisible character")
+    } else {
+        damage(text).or(is_guarded.then_some("seems to be escaped, or guarded against spreadsheets"))
+    };
+    doubt.map_or(Ok(text), |doubt| {
+        Err(format!(
+            "`{field}` is {}, which {doubt}; mend it, or if it is meant, send that call as JSON",
+            shown(cell)
+        ))
+    })
 }
+
+#[cfg(test)]
+mod cases;
 
 #[cfg(test)]
 mod tests {
@@ -235,7 +331,7 @@ mod tests {
         let saved = "\u{feff}Salaries;;;;\r\n\r\nName;Reference;IBAN;Amount;From\r\nZ;Zoë, \"May\";007;1.234,50;a\r\n;;;;\r\nY;;c;7,00;a\r\n";
         let map = "ignore = ['Name']\n[columns]\nto = 'IBAN'";
         let saved = read(saved, true, map).unwrap();
-        assert_eq!((&saved.lines[..], saved.total), (&[4, 6][..], Some(124_150)));
+        assert_eq!((&saved.lines[..], saved.totals()), (&[4, 6][..], Some("124150".into())));
         for payments in
             [saved, read(plain, false, "").unwrap(), read(&calls.join(" \r\n\n"), false, "").unwrap()]
         {
@@ -258,7 +354,7 @@ mod tests {
             let error = read(&format!("from,to,amount\na,b,1\n{row}"), false, "").unwrap_err();
             assert!(error.starts_with("line 3") && error.contains(cause), "{error}");
         }
-        assert_eq!(read("from,to,amount\na,b,5.00", false, "").unwrap().total, Some(500));
+        assert_eq!(read("from,to,amount\na,b,5.00", false, "").unwrap().totals().unwrap(), "500");
         assert!(read("{}\n{\"open\": ", false, "").unwrap_err().starts_with("line 2"));
         assert!(read("from,to,amount\n", false, "").unwrap_err().contains("no payments"));
     }
