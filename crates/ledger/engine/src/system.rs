@@ -272,7 +272,11 @@ impl System {
             change.ending = Some(Ending::Enacted);
             let protocol = change.to;
             self.protocols.earlier.push((self.protocols.current, height));
+            let was_bounded = self.rules().bounds_motions;
             self.adopt(protocol)?;
+            if self.rules().bounds_motions && !was_bounded {
+                self.bound_block_weight(founded);
+            }
         }
         self.enact_code(height, items);
         Ok(())

@@ -256,7 +256,13 @@ impl Genesis {
         {
             return fail("the lead must be above zero and shorter than both notices");
         }
-        Ok(())
+        if rules.bounds_motions { params.check_bounds().map_err(GenesisError) } else { Ok(()) }
+    }
+
+    /// The same for a chain that is yet to be founded, whose numbers keep to their bounds under any protocol.
+    pub fn check_new(&self) -> Result<(), GenesisError> {
+        self.check()?;
+        self.params.check_bounds().map_err(GenesisError)
     }
 }
 

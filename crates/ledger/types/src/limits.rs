@@ -1,5 +1,7 @@
 //! Protocol limits. Every node must agree on them.
 
+pub mod bounds;
+
 /// The longest account id that the host stores. A runtime may allow less.
 pub const MAX_ACCOUNT_ID_BYTES: usize = 255;
 

@@ -152,7 +152,7 @@ impl Charter {
             held_calls: self.held_calls.clone(),
             payment_ids: self.payment_ids,
         };
-        genesis.check().map_err(fault)?;
+        genesis.check_new().map_err(fault)?;
         Committee::new(&genesis).map_err(fault)?;
         Ok(genesis)
     }

@@ -54,7 +54,7 @@ pub fn found(
     let keys: Vec<Keys> = sites.iter().map(|_| Keys::generate()).collect();
     let validators = keys.par_iter().map(Keys::validator).collect();
     let genesis = Genesis { operators, validators, params, ..accounts.clone() };
-    genesis.check().map_err(|error| HomeError::new(super::GENESIS.as_ref(), error))?;
+    genesis.check_new().map_err(|error| HomeError::new(super::GENESIS.as_ref(), error))?;
     let peers: BTreeMap<_, _> = genesis
         .validators
         .iter()

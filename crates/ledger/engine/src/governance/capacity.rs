@@ -7,6 +7,7 @@ use stepwise_types::{
     capacity::{
         CapacityChange, STANDARD_TRANSFER, TRANSFER_BYTES_IN_BLOCK, TRANSFERS_IN_BLOCK, block_weight_for,
     },
+    limits::bounds::BLOCK_WEIGHTS,
 };
 
 /// What motions have done to the capacity.
@@ -40,10 +41,18 @@ impl System {
         self.block_weight.min(chosen).min(by_bytes.min(*TRANSFERS_IN_BLOCK.end()) * STANDARD_TRANSFER)
     }
 
-    /// The weight of four steps, of the size that they have now or will have after the open migration.
+    /// The weight of four steps, of the size that they have now or will have after the open migration. From protocol
+    /// 7 on, a block also holds the fewest transfers that a capacity can have.
     pub(crate) fn least_block_weight(&self, founded: &Params) -> u64 {
         let later = self.rules().fits_later_steps.then(|| self.timing.usual_params(founded).step_weight);
-        self.timing.params(founded).step_weight.max(later.unwrap_or(0)).saturating_mul(4)
+        let steps = self.timing.params(founded).step_weight.max(later.unwrap_or(0)).saturating_mul(4);
+        if self.rules().bounds_motions { steps.max(*BLOCK_WEIGHTS.start()) } else { steps }
+    }
+
+    /// Brings a weight that an earlier protocol has allowed within the bounds. The founders' own may be higher.
+    pub(crate) fn bound_block_weight(&mut self, founded: &Params) {
+        let most = self.timing.params(founded).block_weight.max(*BLOCK_WEIGHTS.end());
+        self.block_weight = self.block_weight.min(most).max(self.least_block_weight(founded));
     }
 
     /// The part of [`Self::enact`] that concerns the capacity. It comes after the block time.

@@ -49,6 +49,7 @@ pub(crate) fn caution(
 }
 
 fn check_harm(system: &System, approval: &Approval) -> Result<(), MessageError> {
+    approval.motion.check_bounds().map_err(Invalid)?;
     if approval.motion.action == Action::Cancel {
         check_cancellation(system, &approval.motion)?;
     }

@@ -59,6 +59,10 @@ impl Governance<'_> {
     ) -> Result<Result<Checked<'m>, MessageError>, Fault> {
         Ok(match message {
             Message::Approval(approval) => check_action(system, &approval.motion.action)
+                .and_then(|()| match system.rules().bounds_motions {
+                    true => approval.motion.check_bounds().map_err(Invalid),
+                    false => Ok(()),
+                })
                 .and_then(|()| {
                     system.ballots.check(approval, self.chain_id, &system.epoch.operators, self.height)
                 })

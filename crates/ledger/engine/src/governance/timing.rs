@@ -2,7 +2,12 @@
 
 use crate::{Ending, Scheduled, State, System, weight::SMALL_ACCOUNT};
 use borsh::{BorshDeserialize, BorshSerialize};
-use stepwise_types::{BlockTimeChange, Height, Params, limits::BLOCK_TIMES_MS, reason::Reason, rescaled};
+use stepwise_types::{
+    BlockTimeChange, Height, Params,
+    limits::{BLOCK_TIMES_MS, bounds::BLOCK_WEIGHTS},
+    reason::Reason,
+    rescaled,
+};
 
 /// The enacted changes that the state lists.
 const LISTED_CHANGES: usize = 64;
@@ -89,18 +94,22 @@ impl System {
 
     /// The part of [`Self::enact`] that concerns the block time.
     pub(crate) fn enact_timing(&mut self, founded: &Params, height: Height) {
-        let before = self.timing.params(founded).block_time_ms;
+        let (before, is_bounded) = (self.timing.params(founded).block_time_ms, self.rules().bounds_motions);
         self.timing.enact(founded, height, self.open_migration().is_some());
         let now = self.timing.params(founded);
         if now.block_time_ms != before {
             // Rounding must not add up over many changes.
-            let is_usual = self.block_weight == founded.at_block_time(before).block_weight;
+            let usual = founded.at_block_time(before).block_weight;
+            let is_usual =
+                self.block_weight == if is_bounded { usual.max(*BLOCK_WEIGHTS.start()) } else { usual };
             let weight = if is_usual {
                 now.block_weight
             } else {
                 rescaled(self.block_weight, before, now.block_time_ms)
             };
-            self.block_weight = weight.max(now.step_weight.saturating_mul(4));
+            let least =
+                if is_bounded { self.least_block_weight(founded) } else { now.step_weight.saturating_mul(4) };
+            self.block_weight = weight.max(least);
         }
     }
 

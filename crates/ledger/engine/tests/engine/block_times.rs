@@ -36,7 +36,7 @@ fn the_terms_change_exactly_at_the_height_and_come_back_without_drift() {
     assert_eq!((short.block_weight, short.step_weight), (500_000_000, 500_000_000 / 32));
     assert_eq!((next.notice_blocks, next.repair_notice_blocks, next.lead_blocks), (43, 26, 18));
     chain.idle_until(height);
-    assert_eq!((chain.state.last_params(), chain.state.system().block_weight), (next, 1_166_666));
+    assert_eq!((chain.state.last_params(), chain.state.system().block_weight), (next, 2_000_000));
 
     let height = schedule(&mut chain, 6000, 0, 3);
     chain.idle_until(height);

@@ -1,6 +1,6 @@
 //! From an operator's request to the motion that the operators pass round.
 
-use super::{Plan, Wish, plan, present};
+use super::{Failure, Plan, Wish, plan, present};
 use crate::Nodes;
 use anyhow::{Result, ensure};
 use std::{num::ParseIntError, str::FromStr};
@@ -50,6 +50,9 @@ pub async fn propose(
         }
     };
     if let Plan::Approve(motion) = &plan {
+        motion
+            .check_bounds()
+            .map_err(|reason| Failure::Declined(format!("{reason}, so nothing was signed")))?;
         let size = encode(motion).len();
         ensure!(
             size <= MAX_MOTION_BYTES,
