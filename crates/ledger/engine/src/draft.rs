@@ -30,6 +30,9 @@ pub struct Draft {
     conversion: Option<Conversion>,
     /// In the order of their positions, from the one with no step.
     stages: Vec<Stage>,
+    /// The end of a chunk that rewrites the most bytes, and whether its own keep to that under any protocol.
+    farthest: Position,
+    is_within_limits: bool,
     stager: Option<Stager>,
     is_tracing: bool,
     /// The most honest weight of a proposal's calls.
@@ -104,14 +107,19 @@ impl Draft {
             // A return begins, and parked items have its layout.
             tree = records::without_parked(&tree)?;
         }
+        let migration = system.open_migration();
+        let conversion = migration.map(|migration| parent.conversion_of(migration)).transpose()?;
+        let farthest = match migration.zip(conversion.as_ref()) {
+            Some((migration, conversion)) => migration.farthest_end(&tree, conversion.unit())?,
+            None => Position::HIGHEST,
+        };
         Ok(Self {
             parent: parent.clone(),
             runtime: parent.compiled(&system.code_hash)?,
-            conversion: system
-                .open_migration()
-                .map(|migration| parent.conversion_of(migration))
-                .transpose()?,
+            conversion,
             stages: vec![Stage::new(tree, system)?],
+            farthest,
+            is_within_limits: false,
             stager: None,
             is_tracing: false,
             honest_room: u64::MAX,
@@ -129,9 +137,10 @@ impl Draft {
         Self { is_tracing: true, ..self }
     }
 
-    /// Has a proposal keep to [`State::limits`] even if its protocol allows more. Other leaders' blocks need not.
+    /// Has a proposal keep to [`State::limits`] and to the most rewritten bytes, even if its protocol allows more. Other
+    /// leaders' blocks need not.
     pub fn within_limits(self) -> Self {
-        Self { honest_room: self.parent.limits().calls, ..self }
+        Self { honest_room: self.parent.limits().calls, is_within_limits: true, ..self }
     }
 
     /// Why a call of the operators would not succeed in this block, if it would not. Nothing is kept.
@@ -199,7 +208,7 @@ impl Draft {
     /// Whether a block may have one more step than was computed.
     pub fn can_step(&self) -> bool {
         self.sweep().is_some_and(|sweep| match self.ends_at_key() {
-            true => sweep.can_extend(self.last(), Aim::towards(&Position::HIGHEST, u32::MAX)),
+            true => sweep.can_extend(self.last(), self.bounded(Aim::towards(&Position::HIGHEST, u32::MAX))),
             false => sweep.can_step(self.last()),
         })
     }

@@ -125,11 +125,19 @@ impl Draft {
 
     /// Adds a stage that goes on from the last, if the chunk can grow.
     pub(super) fn extend(&mut self, aim: Aim<'_>) -> Result<(), Fault> {
+        let aim = self.bounded(aim);
         if let Some(sweep) = self.sweep().filter(|sweep| sweep.can_extend(self.last(), aim)) {
             let stage = sweep.extend(self.last(), aim)?;
             self.stages.push(stage);
         }
         Ok(())
+    }
+
+    /// The same aim, within the bytes that this block may rewrite.
+    pub(super) fn bounded<'a>(&'a self, aim: Aim<'a>) -> Aim<'a> {
+        let is_rule = self.last().system.rules().bounds_rewritten_bytes;
+        let is_bound = is_rule || self.is_within_limits && !aim.is_named;
+        Aim { end: if is_bound { aim.end.min(&self.farthest) } else { aim.end }, ..aim }
     }
 
     /// What the calls start from, if the sweep ends with `stage`.

@@ -1,37 +1,23 @@
 //! A block's sweep from protocol 6 on: a *chunk* that ends at a [`Position`] which the block names.
 //!
-//! The state fixes the order of all work: a parked unit to retry, a large account's turn, the unit under the cursor, a step
-//! on registers. Each weighs a step at most, and is allowed or not by the sums over those before it. A chunk is any start
-//! of that order. So its result depends on its end alone, and not on the moves in which a node gets there: one splice of
-//! staged work, or a conversion of one step after another.
+//! The state fixes the [order](super::order) of all work. Each piece weighs a step at most, and is allowed or not by the
+//! sums over those before it. A chunk is any start of that order. So its result depends on its end alone, and not on the
+//! moves in which a node gets there: one splice of staged work, or a conversion of one step after another.
 
 use crate::{
-    Cursor, Fault, Job, Migration, Unfolded,
+    Cursor, Fault, Unfolded,
     item::{Item, account_key},
-    migration::handovers::Handovers,
+    migration::order::{Next, Work},
     migration::stager::Adopted,
     migration::sweep::{Stage, Sweep, broken},
     migration::unit::{Left, Pass},
     records,
-    registers::{Completed, Filing, Whole, complete, most_cells},
+    registers::{CELLS_PER_ITEM, Completed, Filing, Whole, complete},
     weight,
 };
 use std::sync::Arc;
 use stepwise_state::{Extent, Limit, MAX_KEY_BYTES, Range, Spans, Tree};
-use stepwise_types::{Hash, Leg, Phase, Position, limits::MAX_PARKED};
-use stepwise_vm::abi::{Register, RegisterKind};
-
-/// Adopting staged work takes a block one unit of its weight for so many units of conversion.
-const STAGED_PER_UNIT: u64 = 32;
-
-/// Work that the block does itself is so many times as dear.
-pub(crate) const IN_BLOCK: u64 = 64;
-
-/// So is staged work whose cells the block stores as a run.
-const WITH_CELLS: u64 = 24;
-
-/// A turn, and a step of a merge, is a splice of its own. It costs what so many staged steps do.
-const SPLICE_STEPS: u64 = 2;
+use stepwise_types::{Hash, Position, limits::MAX_PARKED};
 
 /// Where a move ends, unless the rules end it sooner.
 #[derive(Clone, Copy)]
@@ -47,15 +33,6 @@ pub(crate) struct Aim<'a> {
     pub only_adopts: bool,
 }
 
-/// What comes next.
-enum Next {
-    Retry,
-    Turn(Job),
-    Units,
-    Registers,
-    Filing,
-}
-
 impl<'a> Aim<'a> {
     /// A leader's, which may end anywhere up to `end`.
     pub fn towards(end: &'a Position, steps: u32) -> Self {
@@ -68,13 +45,6 @@ impl<'a> Aim<'a> {
     }
 }
 
-impl Stage {
-    /// What its chunk takes of the block weight: half at most.
-    pub fn adoption_weight(&self) -> u64 {
-        self.burden / STAGED_PER_UNIT
-    }
-}
-
 impl Sweep<'_> {
     /// Whether the chunk of `stage` can grow.
     pub fn can_extend(&self, stage: &Stage, aim: Aim<'_>) -> bool {
@@ -82,40 +52,38 @@ impl Sweep<'_> {
     }
 
     /// Whether the stager has done the start of this work, just as the block must do it.
-    fn is_staged(&self, stage: &Stage, next: &Next, limit: Limit) -> bool {
+    pub(super) fn is_staged(&self, stage: &Stage, work: &Work, limit: Limit) -> bool {
         let (Self { staged, units, .. }, Stage { tree, system, .. }) = (self, stage);
         let Some(migration) = system.open_migration() else { return false };
-        match next {
-            Next::Retry => staged.has_retries(),
-            Next::Turn(job) => {
+        match work {
+            Work::Retry => staged.has_retries(),
+            Work::Turn(job) => {
                 let (key, limit) = (account_key(&job.account).0, self.limit_of_turn(stage, job, limit));
-                records::bookmark(tree, &key).is_ok_and(|from| staged.has_turn(*units, (&key, &from), limit))
+                let has_turn = |from| staged.has_turn(*units, (&key, &from), limit);
+                stage.adopted.has_grown(&key) || records::bookmark(tree, &key).is_ok_and(has_turn)
             }
-            Next::Units => {
+            Work::Units => {
                 migration.cursor.position().is_some_and(|(range, key)| staged.has_unit(range, key))
             }
-            Next::Registers => migration.whole().is_some_and(|whole| staged.count_for(whole).is_some()),
-            Next::Filing => staged.has_merge(migration, Limit { weight: units.step_weight, ..limit }),
+            Work::Registers => migration.whole().is_some_and(|whole| staged.count_for(whole).is_some()),
+            Work::Filing => staged.has_merge(migration, Limit { weight: units.step_weight, ..limit }),
         }
     }
 
     /// The chunk of `before`, grown as far as `aim` and the rules allow.
     pub fn extend(&self, before: &Stage, aim: Aim<'_>) -> Result<Stage, Fault> {
         let (mut stage, step_weight) = (before.reopened(), self.units.step_weight);
-        while let Some((next, limit)) = self.next(&stage, aim) {
-            let (earlier, weight, price) = (stage.tree.clone(), stage.weight, self.price(&stage, &next));
+        while let Some(Next { work, price, limit }) = self.next(&stage, aim) {
+            let (earlier, weight) = (stage.tree.clone(), stage.weight);
             let until = aim.end.key_on_leg_of(&stage.position);
             let unstaged = weight - stage.adopted.weight;
-            let is_splice = matches!(next, Next::Turn(_) | Next::Filing);
-            match next {
-                Next::Retry => {
-                    let from = stage.migration().retry.take().unwrap_or_default();
-                    self.retry_parked(&mut stage, &from, until, limit)?;
-                }
-                Next::Turn(job) => self.work_on(&mut stage, job, limit)?,
-                Next::Units => self.pass_units(&mut stage, until, limit)?,
-                Next::Registers => self.complete_registers(&mut stage, aim.end, limit)?,
-                Next::Filing => {
+            let is_splice = matches!(work, Work::Turn(_) | Work::Filing);
+            match work {
+                Work::Retry => self.retry_parked(&mut stage, until, limit)?,
+                Work::Turn(job) => self.work_on(&mut stage, job, limit)?,
+                Work::Units => self.pass_units(&mut stage, until, limit)?,
+                Work::Registers => self.complete_registers(&mut stage, aim.end, limit)?,
+                Work::Filing => {
                     stage.store_cells()?;
                     stage.has_begun_filing = true;
                     self.file(&mut stage, Limit { weight: step_weight, ..limit })?;
@@ -147,66 +115,6 @@ impl Sweep<'_> {
         Ok(stage.closed.get_or_init(|| Arc::new(closed)))
     }
 
-    /// The work that comes next, and how much of it is allowed. The phase is still that of the block's start.
-    fn next(&self, stage: &Stage, aim: Aim<'_>) -> Option<(Next, Limit)> {
-        let migration = stage.system.open_migration()?;
-        let Migration { progress, ceiling, filing, retry, .. } = migration;
-        let is_running = progress.phase == Phase::Migrating && migration.pause.is_none();
-        let sweeps = stage.sweeps(self.units.unit()) && (is_running || progress.phase != Phase::Migrating);
-        let job = migration.jobs.all().first().filter(|job| job.is_demanded || sweeps && is_running);
-        let next = match job {
-            _ if sweeps && retry.is_some() => Next::Retry,
-            Some(job) => Next::Turn(job.clone()),
-            None if !sweeps => return None,
-            None if migration.cursor != Cursor::End || progress.remaining > 0 => Next::Units,
-            None if !migration.is_filing() => return None,
-            None if migration.whole().is_some() => Next::Registers,
-            None => Next::Filing,
-        };
-        let is_useful =
-            progress.remaining > 0 || if progress.parked > 0 { retry.is_some() } else { filing.is_some() };
-
-        let (step_weight, price) = (self.units.step_weight, self.price(stage, &next));
-        let steps = ceiling.steps.unwrap_or(u32::MAX).min(aim.steps);
-        // The last piece of work may weigh a step, and must fit too.
-        let allowed = (stage.system.allowance(self.units.unit()) + 1).saturating_sub(price * step_weight);
-        let burden = allowed.min(aim.adoption.saturating_mul(STAGED_PER_UNIT)).saturating_sub(stage.burden);
-        let limit = Limit {
-            weight: step_weight
-                .saturating_mul(steps.into())
-                .saturating_sub(stage.weight)
-                .min(burden.div_ceil(price)),
-            items: ceiling.items.map_or(u64::MAX, |most| most.saturating_sub(stage.visited)),
-        };
-        let is_wanted = stage.position < *aim.end && limit.weight > 0 && (is_useful || aim.is_named);
-        (is_wanted && (!aim.only_adopts || self.is_staged(stage, &next, limit))).then_some((next, limit))
-    }
-
-    /// How many times as dear as staged work this is for the block.
-    fn price(&self, stage: &Stage, next: &Next) -> u64 {
-        let Self { units, .. } = self;
-        let merges = |it: &Migration| stage.has_begun_filing && it.merging(units.step_weight).is_some();
-        match next {
-            Next::Registers => 1,
-            Next::Turn(_) => SPLICE_STEPS,
-            Next::Filing if stage.system.open_migration().is_some_and(merges) => SPLICE_STEPS,
-            Next::Retry | Next::Filing => IN_BLOCK,
-            Next::Units if Handovers::of(units.conversion, &stage.tree, units.step_weight).is_some() => {
-                IN_BLOCK
-            }
-            Next::Units => {
-                let is_in_entries = stage.position.leg == Leg::Entries;
-                let is_fed =
-                    |it: &Register| !is_in_entries || it.is_of_entries() || it.kind == RegisterKind::Pot;
-                if units.conversion.makes_runs && units.conversion.plan().built.iter().any(is_fed) {
-                    WITH_CELLS
-                } else {
-                    1
-                }
-            }
-        }
-    }
-
     /// Stores the new registers' true cells towards `end`, from the stager's count or else from the records.
     fn complete_registers(&self, stage: &mut Stage, end: &Position, limit: Limit) -> Result<(), Fault> {
         let (tree, conversion) = (stage.tree.clone(), self.units.conversion);
@@ -215,14 +123,22 @@ impl Sweep<'_> {
             end.key_on_leg_of(&stage.migration().in_filing(&tree)).filter(|it| it.len() <= MAX_KEY_BYTES);
         let built = conversion.built_keys();
         let keys = built.and(&Spans::between(&whole.next, until));
-        let take = |count: &Tree| complete(&tree, (count, &built), (&whole.next, until), limit);
+        // It ends with the cell that spends its weight.
+        let by_items = limit.items.saturating_mul(CELLS_PER_ITEM) - stage.uncounted_cells;
+        let most = limit.weight.div_ceil(weight::MERGED_CELL).min(by_items);
+        let take = |count: &Tree| complete(&tree, (count, &built), (&whole.next, until), most);
         let staged = self.staged.count_for(&whole).and_then(|count| {
             let completed = stage.adopted.from(&count.seal, || take(&count.on(&tree, &keys)?).map(Some))?;
-            stage.adopted.weight += completed.weight;
+            stage.adopted.weight += completed.cells * weight::MERGED_CELL;
             Some(completed)
         });
-        let counted = || take(&conversion.lowest_cells(&tree, &keys, most_cells(limit).saturating_add(1))?);
-        let Completed { mut tree, next, weight, visited } = staged.map_or_else(counted, Ok)?;
+        let counted = || take(&conversion.lowest_cells(&tree, &keys, most + 1)?);
+        let Completed { mut tree, next, cells } = staged.map_or_else(counted, Ok)?;
+        stage.weight += cells * weight::MERGED_CELL;
+        // The cells of a block are rounded up to items once, when the last is complete.
+        let uncounted = stage.uncounted_cells + cells + if next.is_none() { CELLS_PER_ITEM - 1 } else { 0 };
+        stage.visited += uncounted / CELLS_PER_ITEM;
+        stage.uncounted_cells = uncounted % CELLS_PER_ITEM;
         let migration = stage.migration();
         migration.filing =
             Some(Filing { whole: next.map(|next| Whole { next, ..whole }), ..Filing::default() });
@@ -231,7 +147,6 @@ impl Sweep<'_> {
             migration.file(&conversion.plan(), &mut tree, Limit { weight: 0, items: 0 })?;
         }
         (stage.tree, stage.has_begun_filing) = (tree, true);
-        (stage.weight, stage.visited) = (stage.weight + weight, stage.visited + visited);
         Ok(())
     }
 
@@ -260,7 +175,14 @@ impl Sweep<'_> {
             }
         };
         let Pass { sums, left, next, .. } = &pass;
-        stage.migration().cursor = match left.last().filter(|last| last.why == Unfolded::Large) {
+        let large = left.last().filter(|last| last.why == Unfolded::Large);
+        if let Some(Left { key, why }) = large
+            && stage.adopted.weight > adopted.weight
+            && !self.staged.left_in(extent).any(|known| (&known.key, &known.why) == (key, why))
+        {
+            stage.adopted.grown = Some(key.clone());
+        }
+        stage.migration().cursor = match large {
             // The stager must know this key beforehand, whatever calls add behind the account.
             Some(large) => self.units.unit().cursor_past(&large.key),
             None => self.cursor_at(extent, next.clone()),

@@ -7,6 +7,7 @@ pub(crate) mod conversion;
 pub(crate) mod fold;
 pub(crate) mod handovers;
 pub(crate) mod inverse;
+pub(crate) mod order;
 pub(crate) mod owner_check;
 mod position;
 pub(crate) mod room;

@@ -8,6 +8,7 @@ use crate::{
     migration::Count,
     migration::fold::End,
     migration::handovers::Handovers,
+    migration::order::Work,
     migration::stager::{Adopted, Table},
     migration::unit::{Left, Pass, Sums, Unit, Units, stored},
     records::{self, Changes},
@@ -19,7 +20,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 use stepwise_state::{Extent, Limit, Range, Tree};
-use stepwise_types::{Height, Phase, Position, limits::MAX_PARKED};
+use stepwise_types::{Height, Position, limits::MAX_PARKED};
 
 /// The most steps in a block that can weigh less than a whole one.
 const SHORT_STEPS: u64 = 3;
@@ -35,6 +36,8 @@ pub(crate) struct Stage {
     pub weight: u64,
     /// The items that they passed and that count against the ceiling.
     pub visited: u64,
+    /// In a chunk: the completed cells that do not make up such an item yet.
+    pub uncounted_cells: u64,
     /// About how many bytes of items they wrote. No result depends on it.
     pub bytes: u64,
     pub adopted: Adopted,
@@ -127,6 +130,7 @@ impl Stage {
             position: Position::default(),
             weight: 0,
             visited: 0,
+            uncounted_cells: 0,
             bytes: 0,
             adopted: Adopted::default(),
             burden: 0,
@@ -154,25 +158,6 @@ impl Stage {
     /// Whether a call or a query waits for the next step.
     pub fn is_awaited(&self) -> bool {
         self.system.open_migration().is_some_and(|migration| !migration.jobs.demanded().is_empty())
-    }
-
-    /// An account in demand is converted on access, so neither a pause nor a ceiling on items holds it up.
-    fn has_work(&self, unit: Unit) -> bool {
-        self.is_awaited() || self.sweeps(unit)
-    }
-
-    /// Whether the phase and the ceiling on items let it go on.
-    pub fn sweeps(&self, unit: Unit) -> bool {
-        let sweeps = |Migration { progress, ceiling, pause, retry, .. }: &Migration| {
-            // No call converts a large account, and none can demand it until the retry takes it off the list.
-            let repairs = self.system.rules().repairs_in_pause
-                && unit == Unit::Account
-                && *pause == Some(Pause::Operators)
-                && retry.is_some();
-            (progress.phase == Phase::Migrating || repairs)
-                && ceiling.items.is_none_or(|most| self.visited < most)
-        };
-        self.system.open_migration().is_some_and(sweeps)
     }
 
     pub fn migration(&mut self) -> &mut Migration {
@@ -205,7 +190,7 @@ impl Sweep<'_> {
     /// Whether the rules allow another step after `stage`.
     pub fn can_step(&self, stage: &Stage) -> bool {
         let ceiling = stage.system.open_migration().and_then(|migration| migration.ceiling.steps);
-        stage.has_work(self.units.unit())
+        stage.next_work(self.units.unit()).is_some()
             && ceiling.is_none_or(|most| stage.steps < most)
             && stage.weight + self.units.step_weight <= stage.system.chunk_weight(self.units.unit())
     }
@@ -214,33 +199,24 @@ impl Sweep<'_> {
     pub fn step(&self, before: &Stage) -> Result<Stage, Fault> {
         let (mut stage, end) = (before.clone(), before.weight + self.units.step_weight);
         stage.steps += 1;
-        loop {
-            let (visited, weight) = (stage.visited, end - stage.weight);
-            let earlier = stage.tree.clone();
-            let retries_first = stage.system.rules().retries_first && stage.sweeps(self.units.unit());
-            let migration = stage.migration();
-            let limit =
-                Limit { weight, items: migration.ceiling.items.map_or(u64::MAX, |most| most - visited) };
-            let is_due = |job: &&Job| {
-                (job.is_demanded || migration.progress.phase == Phase::Migrating)
-                    && !(retries_first && migration.retry.is_some())
-            };
-            if let Some(job) = migration.jobs.all().first().filter(is_due).cloned() {
-                self.work_on(&mut stage, job, limit)?;
-            } else if let Some(from) = migration.retry.take() {
-                self.retry_parked(&mut stage, &from, None, limit)?;
-            } else if migration.is_filing() {
-                self.file(&mut stage, limit)?;
-            } else {
-                self.advance(&mut stage, limit)?;
+        while let Some(work) = stage.next_work(self.units.unit()) {
+            let (earlier, visited) = (stage.tree.clone(), stage.visited);
+            let items = stage.migration().ceiling.items.map_or(u64::MAX, |most| most - visited);
+            let limit = Limit { weight: end - stage.weight, items };
+            match work {
+                Work::Retry => self.retry_parked(&mut stage, None, limit)?,
+                Work::Turn(job) => self.work_on(&mut stage, job, limit)?,
+                Work::Units => self.advance(&mut stage, limit)?,
+                Work::Registers | Work::Filing => self.file(&mut stage, limit)?,
             }
             self.list_handovers(&mut stage, &earlier)?;
             stage.migration().settle(self.height);
-            if self.units.unit() == Unit::Item || stage.weight >= end || !stage.has_work(self.units.unit()) {
-                stage.has_begun_filing = stage.migration().is_filing();
-                return stage.locate().map(|()| stage);
+            if self.units.unit() == Unit::Item || stage.weight >= end {
+                break;
             }
         }
+        stage.has_begun_filing = stage.migration().is_filing();
+        stage.locate().map(|()| stage)
     }
 
     /// Takes a step of the work on registers.
@@ -327,16 +303,11 @@ impl Sweep<'_> {
     }
 
     /// Gives parked items to the converters again, one by one: they are few and scattered.
-    pub fn retry_parked(
-        &self,
-        stage: &mut Stage,
-        from: &[u8],
-        until: Option<&[u8]>,
-        limit: Limit,
-    ) -> Result<(), Fault> {
+    pub fn retry_parked(&self, stage: &mut Stage, until: Option<&[u8]>, limit: Limit) -> Result<(), Fault> {
         let (tree, weight, visited) = (stage.tree.clone(), stage.weight, stage.visited);
         let (mut changes, mut cells) = (Changes::default(), Entering::default());
-        for record in records::parked(&tree, from) {
+        let from = stage.migration().retry.take().unwrap_or_default();
+        for record in records::parked(&tree, &from) {
             let (key, parked) = record?;
             if limit.after(stage.weight - weight, stage.visited - visited).is_spent()
                 || until.is_some_and(|until| &key[..] >= until)
@@ -398,7 +369,12 @@ impl Sweep<'_> {
                 None => {
                     let value = stored(&stage.tree, Range::Headers, &key)?;
                     let header = Item::parse(Range::Headers, &key, &value)?;
-                    self.units.conversion.turn(&stage.tree, &header, bookmark, limit, Default::default())?
+                    let conversion = self.units.conversion;
+                    let turn = conversion.turn(&stage.tree, &header, bookmark, limit, Default::default())?;
+                    if stage.adopted.has_grown(&key) {
+                        stage.adopted.weight += turn.weight.min(self.units.step_weight);
+                    }
+                    turn
                 }
             };
         let before = std::mem::replace(&mut stage.tree, turn.tree);

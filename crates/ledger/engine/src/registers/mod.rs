@@ -41,4 +41,4 @@ pub use read::{Listing, listed};
 pub use runs::Filing;
 pub(crate) use runs::{Filed, RUNS, add, add_changes};
 pub use whole::Whole;
-pub(crate) use whole::{Completed, Recounter, cells_of, complete, most_cells};
+pub(crate) use whole::{CELLS_PER_ITEM, Completed, Recounter, cells_of, complete};

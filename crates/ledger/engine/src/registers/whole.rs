@@ -5,15 +5,15 @@
 //! stager has that count ready. A block that lacks it counts for itself.
 
 use super::{CellList, Cells, Counter, counter::has};
-use crate::{Conversion, Converter, Fault, Migration, item::Item, weight};
+use crate::{Conversion, Converter, Fault, Migration, item::Item};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use stepwise_state::{Batch, Excerpt, Limit, Range, Spans, Tree};
+use stepwise_state::{Batch, Excerpt, Range, Spans, Tree};
 use stepwise_types::Hash;
 use stepwise_vm::abi::Register;
 
 /// So many cells count as one item against a ceiling.
-const CELLS_PER_ITEM: u64 = 32;
+pub(crate) const CELLS_PER_ITEM: u64 = 32;
 
 /// Records are read and counted so many at a time, and a thread takes so many of those batches.
 const BATCH_RECORDS: usize = 512;
@@ -37,8 +37,7 @@ pub(crate) struct Completed {
     pub tree: Tree,
     /// The first key that it has left, unless the registers are complete.
     pub next: Option<Vec<u8>>,
-    pub weight: u64,
-    pub visited: u64,
+    pub cells: u64,
 }
 
 /// Gives the cells that records have in the new registers, on one thread. An old record counts as its conversion.
@@ -178,30 +177,24 @@ impl Lowest {
     }
 }
 
-/// The most cells that a chunk may complete. It ends with the one that spends its weight.
-pub(crate) fn most_cells(limit: Limit) -> u64 {
-    limit.weight.div_ceil(weight::MERGED_CELL).min(limit.items.saturating_mul(CELLS_PER_ITEM))
-}
-
-/// Completes the `built` keys of `tree` from one key until another, or as far as `limit` allows. `count` has their true cells
-/// from the first key on, or at least one more than that limit takes.
+/// Completes the `built` keys of `tree` from one key until another, or for the `most` cells. `count` has their true cells
+/// from the first key on, or at least one more than those.
 pub(crate) fn complete(
     tree: &Tree,
     (count, built): (&Tree, &Spans),
     (from, until): (&[u8], Option<&[u8]>),
-    limit: Limit,
+    most: u64,
 ) -> Result<Completed, Fault> {
     let all = count.totals(Range::Cells).items;
     let below = |key| count.totals_from(Range::Cells, key).map(|rest| all - rest.items);
-    let (first, most) = (below(from)?, most_cells(limit));
+    let first = below(from)?;
     let cells = until.map_or(Ok(all), below)?.saturating_sub(first);
     let cut = if cells > most { count.nth(Range::Cells, first + most)? } else { None };
     let (next, cells) = (cut.map(|(key, _)| key).or(until.map(<[u8]>::to_vec)), cells.min(most));
     Ok(Completed {
         tree: tree.overlaid(&cells_of(count, built.and(&Spans::between(from, next.as_deref())))?)?,
         next,
-        weight: cells * weight::MERGED_CELL,
-        visited: cells.div_ceil(CELLS_PER_ITEM),
+        cells,
     })
 }
 

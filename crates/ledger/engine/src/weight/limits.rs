@@ -1,6 +1,6 @@
 //! What a block may hold. It follows from replicated state alone, so it is the same whoever leads or is away.
 
-use crate::{State, System, Unit, migration::chunk::IN_BLOCK};
+use crate::{State, System, Unit, migration::order::IN_BLOCK};
 use stepwise_types::{
     Params,
     capacity::{STANDARD_TRANSFER, capacity_of},

@@ -1,10 +1,13 @@
 //! A chunk ends where its block says, and nowhere that the rules forbid.
 
+use serde_json::json;
 use stepwise_engine::{ApplyError, Cursor, Draft, Stager, Worked, item::account_key};
 use stepwise_fixtures::ledger::*;
+use stepwise_state::Range;
 use stepwise_types::{
     Block, Leg, Params, Phase, Position, Protocol,
     governance::{Action, Ceiling, Message},
+    limits::most_rewritten_bytes,
 };
 
 fn at_h(runtime: &str, accounts: &[Account]) -> Chain {
@@ -107,6 +110,56 @@ fn adoption_takes_half_of_a_block_at_most_and_a_flood_leaves_it_a_quarter() {
     assert_eq!((calm, flooded), ([2, 2], [1, 4]));
     let beyond = Position { leg: Leg::Passed, key: Vec::new(), ..start(&chain) };
     assert_eq!(refusal(&chain, vec![Message::Sweep(beyond)]), "its sweep cannot end where it says");
+}
+
+#[test]
+fn a_chunk_ends_with_the_unit_that_spends_its_bytes() {
+    const MEMO_BYTES: u64 = 16_000;
+    for (runtime, protocol) in [("marrow-v2", 7), ("marrow-v3", 7), ("marrow-v3", 6)] {
+        let protocol = Protocol::numbered(protocol).unwrap();
+        let usual = *Chain::new(&[]).state.params();
+        let params = Params { step_weight: 1 << 24, block_weight: 1 << 32, protocol, ..usual };
+        let mut chain = Chain::with_params(&accounts(2400, 0), params);
+        let memo = "m".repeat(MEMO_BYTES as usize);
+        let hold = |it| json!({"place_hold": {"account": format!("a{it}"), "hold": "1", "amount": "1", "memo": memo}});
+        Vec::from_iter((0..2400).map(hold)).chunks(600).for_each(|calls| drop(chain.block(0, calls)));
+        if runtime == "marrow-v3" {
+            chain.prepare("marrow-v2");
+            chain.sweep();
+        }
+        chain.prepare(runtime);
+
+        let mut leader = chain.state.draft().unwrap().within_limits();
+        leader.sweep_to(&Position::HIGHEST, u32::MAX).unwrap();
+        assert!(!leader.can_step());
+        let (block, tree) = (block_of(&leader), chain.state.tree());
+        let end = block.chunk_end().unwrap().clone();
+        let [headers, entries] = [Range::Headers, Range::Entries].map(|range| {
+            let is_passed = range == Range::Headers && end.leg == Leg::Entries;
+            let left = if is_passed { 0 } else { tree.totals_from(range, &end.key).unwrap().bytes };
+            (tree.totals(range).bytes, tree.totals(range).bytes - left)
+        });
+        let (most, passed) = (most_rewritten_bytes(headers.0 + entries.0), headers.1 + entries.1);
+        assert!((most..most + 2 * MEMO_BYTES).contains(&passed), "{passed} of {most} bytes");
+
+        // Under protocol 6 another leader may go further.
+        let (next, _) = tree
+            .items(if end.leg == Leg::Entries { Range::Entries } else { Range::Headers }, &end.key)
+            .nth(1)
+            .unwrap()
+            .unwrap();
+        let further = Position { key: next.to_vec(), ..end };
+        match protocol.version {
+            6 => _ = leader.apply(&block_to(&chain, &further)).unwrap(),
+            _ => assert_eq!(
+                refusal(&chain, vec![Message::Sweep(further)]),
+                "its sweep cannot end where it says"
+            ),
+        }
+        chain.finalize(block);
+        chain.block(u32::MAX, &[]);
+        assert_eq!(chain.phase(), Phase::Finished);
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod block_times;
 mod blocks;
+mod bounds;
 mod brakes;
 mod capacity;
 mod changeover;
@@ -21,6 +22,7 @@ mod loading;
 mod long_lives;
 mod migration;
 mod motions;
+mod moves;
 mod owners;
 mod parallel;
 mod payment_records;

@@ -148,6 +148,7 @@ impl Follower {
         let follows = voter.follow(&block, true).unwrap();
         let has_met_damage = self.bases.is_damaged.get() && self.stager.reach(state).unwrap() < *reach;
         if has_met_damage {
+            self.bases.is_damaged.set(false);
             self.stage(state, usize::MAX);
         }
         assert!(follows || has_met_damage && voter.follow(&block, true).unwrap());

@@ -106,9 +106,10 @@ impl Base {
 }
 
 impl Store {
-    /// Holds the ledger of a committed tree. `None` if the tree is not committed.
+    /// Holds the ledger of a committed tree. `None` unless this open store has committed it, and so can keep its files.
     pub fn base(&self, tree: &Tree) -> Option<Base> {
-        let tree = tree.detached()?;
+        let is_own = Arc::ptr_eq(&tree.origin, &self.shared.latest.read().tree.origin);
+        let tree = tree.detached().filter(|_| is_own)?;
         let tops = tree.tops.iter().flatten().filter_map(|top| top.stored());
         let segments = tops.flat_map(|top| Vec::from_iter(top.files.numbers())).collect();
         Some(self.hold(tree, segments))

@@ -222,7 +222,7 @@ impl Counting {
         let among = Vec::from_iter(ahead.take_while(|it| it.range == range && it.from() <= &last[..]));
         let level = among.into_par_iter().map(|it| {
             let groups = it.group_of(it.from().max(&first))..it.group_of(&last) + 1;
-            it.seal.check().ok().and_then(|()| it.part(groups).rebased(units, base).ok()?)
+            it.seal.check().ok().and_then(|()| it.part(groups).rebased(units, base).ok())
         });
         let level = level.collect::<Vec<_>>().into_iter().flatten();
         Ok(level.into_iter().try_fold(base.clone(), |tree, it| tree.overlaid(&it.excerpt))?)

@@ -1,11 +1,12 @@
-//! Goes through staged work in the order in which the coming blocks need it, up to the first gap.
+//! A dry run of the coming blocks' sweep over what is staged, up to the first gap.
 
-use super::{job::StagedTurn, table::Table};
+use super::{job::StagedTurn, stretch::Stretch, table::Table};
 use crate::{
-    Cursor, Fault, Job, Jobs, Migration, Unfolded,
+    Cursor, Fault, Job, Migration, Unfolded,
     item::{Item, account_key},
     migration::fold::Bookmark,
-    migration::unit::{Sums, Unit, Units},
+    migration::order::Work,
+    migration::unit::{Note, Sums, Unit, Units},
     records,
     registers::Filing,
 };
@@ -22,12 +23,30 @@ pub(super) struct Frontier {
     pub bytes: u64,
     /// `None` if all is staged that the rules let blocks do.
     pub gap: Option<Gap>,
-    /// The sweep's state there. The open jobs are listed by their accounts' keys.
-    retry: Option<Vec<u8>>,
-    cursor: Cursor,
-    jobs: BTreeMap<Vec<u8>, Bookmark>,
+    /// The sweep's retry, jobs and cursor there.
+    ahead: Migration,
+    /// Those of the open jobs, by their accounts' keys.
+    bookmarks: BTreeMap<Vec<u8>, Bookmark>,
     /// Whether it lies past registers that are built whole.
     has_count: bool,
+}
+
+/// Moves a frontier on.
+struct DryRun<'a> {
+    frontier: Frontier,
+    table: &'a Table,
+    tree: &'a Tree,
+    /// As the next block finds it.
+    migration: &'a Migration,
+    rules: &'a Rules,
+    units: Units<'a>,
+    /// The weight after which it may end.
+    enough: u64,
+    /// The staged turns of each job that it has met, and how many of those it has taken.
+    turns: BTreeMap<Vec<u8>, (&'a [Arc<StagedTurn>], usize)>,
+    /// The stretches in a row from the cursor on, and the first group that it has not counted, once it has begun on them.
+    stretches: &'a [Arc<Stretch>],
+    group: Option<usize>,
 }
 
 /// The first work that is not staged.
@@ -65,19 +84,19 @@ impl Frontier {
         units: Units<'_>,
         enough: u64,
     ) -> Result<Self, Fault> {
-        let (retry, cursor) = (migration.retry.clone(), migration.cursor.clone());
-        let mut frontier = Self {
-            weight: 0,
-            visited: 0,
-            bytes: 0,
-            gap: None,
-            retry,
-            cursor,
-            jobs: BTreeMap::new(),
-            has_count: false,
-        };
-        frontier.gap = frontier.up_to_gap(table, tree, (migration, rules), units, enough)?;
-        Ok(frontier)
+        let mut bookmarks = BTreeMap::new();
+        for key in migration.jobs.all().iter().map(|job| account_key(&job.account).0) {
+            bookmarks.insert(key.into(), records::bookmark(tree, &key)?);
+        }
+        let ahead = migration.clone();
+        let frontier =
+            Self { weight: 0, visited: 0, bytes: 0, gap: None, ahead, bookmarks, has_count: false };
+        let cursor = migration.cursor.position();
+        let stretches = cursor.map_or(&[][..], |(range, key)| table.stretches_from(range, key));
+        let (turns, group) = Default::default();
+        let mut run =
+            DryRun { frontier, table, tree, migration, rules, units, enough, turns, stretches, group };
+        Ok(Self { gap: run.up_to_gap()?, ..run.frontier })
     }
 
     /// Where it lies.
@@ -89,8 +108,9 @@ impl Frontier {
             None if migration.progress.phase == Phase::Migrating && is_last => migration.on_leg(Leg::Done, 0),
             _ if migration.is_filing() => migration.in_filing(tree),
             _ => {
-                let left = self.jobs.iter().map(|(key, bookmark)| migration.left_of_job(tree, key, bookmark));
-                migration.at_item(self.retry.as_deref(), &self.cursor, left.sum::<Result<_, _>>()?)
+                let left = self.bookmarks.iter().map(|(key, from)| migration.left_of_job(tree, key, from));
+                let Migration { retry, cursor, .. } = &self.ahead;
+                migration.at_item(retry.as_deref(), cursor, left.sum::<Result<_, _>>()?)
             }
         })
     }
@@ -102,135 +122,142 @@ impl Frontier {
         by_weight.max(by_items.unwrap_or(0)).try_into().unwrap_or(u32::MAX)
     }
 
-    fn up_to_gap(
-        &mut self,
-        table: &Table,
-        tree: &Tree,
-        (migration, rules): (&Migration, &Rules),
-        units: Units<'_>,
-        enough: u64,
-    ) -> Result<Option<Gap>, Fault> {
-        let mut order = migration.jobs.clone();
-        for key in order.all().iter().map(|job| account_key(&job.account).0) {
-            self.jobs.insert(key.into(), records::bookmark(tree, &key)?);
-        }
-        for record in migration.retry.iter().flat_map(|from| records::parked(tree, from)) {
-            let (key, parked) = record?;
-            let Some(staged) = table.retries.get(&key).filter(|_| self.weight < enough) else {
-                self.retry = self.retry.take().map(|from| if self.visited > 0 { key.clone() } else { from });
-                return Ok(Some(Gap::Retry(parked.range(), key)));
-            };
-            self.visited += 1;
-            self.weight += units.retry_weight(staged.weight);
-            if staged.is_large() {
-                self.jobs.insert(key, Bookmark::default());
-                order.add(Job { account: parked.account, is_demanded: false });
-            }
-        }
-        self.retry = None;
-        let (begun, is_running) =
-            (Vec::from_iter(self.jobs.keys().cloned()), migration.progress.phase == Phase::Migrating);
-        if let gap @ Some(_) = self.take_turns(table, order, (rules, is_running), units) {
-            return Ok(gap);
-        }
-        if !is_running {
-            return Ok(None);
-        }
-
-        if let Some(filing) = migration.merging(units.step_weight) {
-            let staged = table.merges_from(filing);
-            self.weight += staged.iter().map(|merge| merge.filed.weight.min(units.step_weight)).sum::<u64>();
-            self.bytes += staged.iter().map(|merge| merge.bytes).sum::<u64>();
-            let next = staged.last().map_or(filing, |last| &last.to);
-            return Ok((next.waiting > 0).then(|| Gap::Merge(next.clone())));
-        }
-        let Some((range, from)) = migration.cursor.position() else {
-            return self.past_count(table, migration, units);
-        };
-        for (index, stretch) in table.stretches_from(range, from).iter().enumerate() {
-            if self.weight >= enough {
-                break;
-            }
-            let (mut group, from) = if index == 0 { (stretch.group_of(from), from) } else { (0, &[][..]) };
-            self.bytes += stretch.bytes;
-            let large = stretch.left.iter().filter(|left| left.why == Unfolded::Large).map(|left| &left.key);
-            for key in large.filter(|key| &key[..] >= from) {
-                if !begun.contains(key) && !records::is_parked(tree, key)? && is_old(tree, migration, key)? {
-                    let passed = std::mem::replace(&mut group, stretch.group_of(key) + 1)..group;
-                    self.add(stretch.sums_of(passed));
-                    self.cursor = units.unit().cursor_past(key);
-                    self.jobs.insert(key.clone(), Bookmark::default());
-                    if let gap @ Some(_) = self.finish_job(table, key, units) {
-                        return Ok(gap);
-                    }
-                }
-            }
-            self.add(stretch.sums_of(group..stretch.groups.len()));
-            self.cursor = units.unit().cursor_after(stretch.range, stretch.until.clone());
-        }
-        match &self.cursor {
-            Cursor::End => self.past_count(table, migration, units),
-            cursor => Ok(Some(Gap::Stretch(cursor.clone()))),
-        }
-    }
-
-    fn past_count(
-        &mut self,
-        table: &Table,
-        migration: &Migration,
-        units: Units<'_>,
-    ) -> Result<Option<Gap>, Fault> {
-        let Some(whole) = migration.whole().filter(|_| can_count(migration, units)) else { return Ok(None) };
-        let Some(count) = table.count_for(whole) else { return Ok(Some(Gap::Count)) };
-        // Even registers with no cell take a step.
-        self.weight += count.weight_from(&whole.next)?.max(1);
-        (self.bytes, self.has_count) = (self.bytes + count.note.bytes, true);
-        Ok(None)
-    }
-
     fn add(&mut self, sums: Sums) {
         (self.weight, self.visited) = (self.weight + sums.weight, self.visited + sums.visited);
     }
 
-    /// Lets the open jobs take turns until all have ended, or all in demand unless the sweep runs.
-    fn take_turns(
-        &mut self,
-        table: &Table,
-        mut order: Jobs,
-        (rules, is_running): (&Rules, bool),
-        units: Units<'_>,
-    ) -> Option<Gap> {
-        let staged = self.jobs.iter().map(|(key, from)| (key.clone(), (table.turns(key, from), 0)));
-        let mut staged = BTreeMap::from_iter(staged);
-        while let Some(job) = order.all().first().filter(|job| job.is_demanded || is_running) {
-            let key = account_key(&job.account).0;
-            let (turns, taken) = staged.get_mut(&key[..]).expect("every job is listed");
-            let Some(turn) = turns.get(*taken) else { return Some(self.gap_after(&key, turns)) };
-            *taken += 1;
-            self.take_turn(&key, turn, units);
-            order.end_turn(turn.next().is_some(), rules);
+    fn open_job(&mut self, account: String) {
+        self.bookmarks.insert(account_key(&account).0.into(), Bookmark::default());
+        self.ahead.jobs.add(Job { account, is_demanded: false });
+    }
+}
+
+impl DryRun<'_> {
+    /// It looks across blocks, so no ceiling stops it.
+    fn up_to_gap(&mut self) -> Result<Option<Gap>, Fault> {
+        while let Some(work) = self.frontier.ahead.next_work(self.rules, self.units.unit(), 0) {
+            let gap = match work {
+                Work::Retry => self.retry()?,
+                Work::Turn(job) => self.take_turn(&job),
+                Work::Units => self.pass_stretch()?,
+                Work::Registers => return self.count(),
+                Work::Filing => return Ok(self.merge()),
+            };
+            if gap.is_some() {
+                return Ok(gap);
+            }
         }
+        Ok(None)
+    }
+
+    fn retry(&mut self) -> Result<Option<Gap>, Fault> {
+        let frontier = &mut self.frontier;
+        let from = frontier.ahead.retry.take().unwrap_or_default();
+        for record in records::parked(self.tree, &from) {
+            let (key, parked) = record?;
+            let Some(staged) = self.table.retries.get(&key).filter(|_| frontier.weight < self.enough) else {
+                frontier.ahead.retry = Some(if frontier.visited > 0 { key.clone() } else { from.clone() });
+                return Ok(Some(Gap::Retry(parked.range(), key)));
+            };
+            frontier.visited += 1;
+            frontier.weight += self.units.retry_weight(staged.weight);
+            if staged.is_large() {
+                frontier.open_job(parked.account);
+            }
+        }
+        Ok(None)
+    }
+
+    fn take_turn(&mut self, job: &Job) -> Option<Gap> {
+        let (frontier, table) = (&mut self.frontier, self.table);
+        let key = account_key(&job.account).0.to_vec();
+        let from = &frontier.bookmarks[&key];
+        let (staged, taken) = self.turns.entry(key.clone()).or_insert_with(|| (table.turns(&key, from), 0));
+        let Some(turn) = staged.get(*taken) else {
+            return Some(Gap::Turn { key, staged: staged.to_vec(), from: from.clone() });
+        };
+        *taken += 1;
+        frontier.bytes += turn.bytes;
+        frontier.weight += turn.weight.min(self.units.step_weight);
+        match turn.next() {
+            Some(next) => frontier.bookmarks.insert(key, next.clone()),
+            None => frontier.bookmarks.remove(&key),
+        };
+        frontier.ahead.jobs.end_turn(turn.next().is_some(), self.rules);
         None
     }
 
-    /// Has the only open job take all its turns.
-    fn finish_job(&mut self, table: &Table, key: &[u8], units: Units<'_>) -> Option<Gap> {
-        let turns = table.turns(key, &self.jobs[key]);
-        turns.iter().for_each(|turn| self.take_turn(key, turn, units));
-        self.jobs.contains_key(key).then(|| self.gap_after(key, turns))
-    }
-
-    fn take_turn(&mut self, key: &[u8], turn: &StagedTurn, units: Units<'_>) {
-        self.bytes += turn.bytes;
-        self.weight += turn.weight.min(units.step_weight);
-        match turn.next() {
-            Some(next) => self.jobs.insert(key.to_vec(), next.clone()),
-            None => self.jobs.remove(key),
+    /// Moves the cursor to the end of its stretch, or past the next account in that which needs a job.
+    fn pass_stretch(&mut self) -> Result<Option<Gap>, Fault> {
+        let (cursor, unit) = (self.frontier.ahead.cursor.clone(), self.units.unit());
+        let Some((_, from)) = cursor.position() else {
+            self.frontier.ahead.progress.remaining = 0;
+            return Ok(None);
         };
+        let is_wanted = self.group.is_some() || self.frontier.weight < self.enough;
+        let Some(stretch) = self.stretches.first().filter(|_| is_wanted) else {
+            return Ok(Some(Gap::Stretch(cursor)));
+        };
+        let group = self.group.take().unwrap_or_else(|| {
+            self.frontier.bytes += stretch.bytes;
+            stretch.group_of(from)
+        });
+        let left = &stretch.left[stretch.left.partition_point(|left| &left.key[..] < from)..];
+        for key in left.iter().filter(|left| left.why == Unfolded::Large).map(|left| &left.key) {
+            if let Some(account) = self.needs_job(stretch, key)? {
+                let passed = group..*self.group.insert(stretch.group_of(key) + 1);
+                self.frontier.add(stretch.sums_of(passed));
+                self.frontier.ahead.cursor = unit.cursor_past(key);
+                self.frontier.open_job(account);
+                return Ok(None);
+            }
+        }
+        self.frontier.add(stretch.sums_of(group..stretch.groups.len()));
+        self.frontier.ahead.cursor = unit.cursor_after(stretch.range, stretch.until.clone());
+        self.stretches = &self.stretches[1..];
+        Ok(None)
     }
 
-    fn gap_after(&self, key: &[u8], turns: &[Arc<StagedTurn>]) -> Gap {
-        Gap::Turn { key: key.to_vec(), staged: turns.to_vec(), from: self.jobs[key].clone() }
+    /// The id of an account that `stretch` has as large, if the cursor will give it a job. A stretch learns only when it is
+    /// brought level that a job has converted the account, or that calls before H have made it small.
+    fn needs_job(&self, stretch: &Stretch, key: &[u8]) -> Result<Option<String>, Fault> {
+        let Self { table, tree, migration, units, .. } = *self;
+        if self.turns.contains_key(key) || records::is_parked(tree, key)? {
+            return Ok(None);
+        }
+        let Some(value) = tree.get(Range::Headers, key)? else { return Ok(None) };
+        let header = Item::parse(Range::Headers, key, &value)?;
+        if header.layout != migration.from {
+            return Ok(None);
+        }
+        if stretch.level_at + 1 < migration.enacted_at && !table.jobs.contains_key(key) {
+            let (_, note) = units.worker(tree, Range::Headers)?.visit(key, &value, &mut Vec::new())?;
+            if !matches!(note, Some(Note::Left(Unfolded::Large))) {
+                return Ok(None);
+            }
+        }
+        Ok(Some(header.account()?.0.to_owned()))
+    }
+
+    fn count(&mut self) -> Result<Option<Gap>, Fault> {
+        let Self { frontier, table, migration, units, .. } = self;
+        let Some(whole) = migration.whole().filter(|_| can_count(migration, *units)) else { return Ok(None) };
+        let Some(count) = table.count_for(whole) else { return Ok(Some(Gap::Count)) };
+        // Even registers with no cell take a step.
+        frontier.weight += count.weight_from(&whole.next)?.max(1);
+        (frontier.bytes, frontier.has_count) = (frontier.bytes + count.note.bytes, true);
+        Ok(None)
+    }
+
+    /// The runs of a register are known only once blocks have stored them all.
+    fn merge(&mut self) -> Option<Gap> {
+        let step_weight = self.units.step_weight;
+        let filing = self.migration.merging(step_weight)?;
+        let staged = self.table.merges_from(filing);
+        self.frontier.weight += staged.iter().map(|merge| merge.filed.weight.min(step_weight)).sum::<u64>();
+        self.frontier.bytes += staged.iter().map(|merge| merge.bytes).sum::<u64>();
+        let next = staged.last().map_or(filing, |last| &last.to);
+        (next.waiting > 0).then(|| Gap::Merge(next.clone()))
     }
 }
 
@@ -239,10 +266,4 @@ impl Frontier {
 pub(super) fn can_count(migration: &Migration, units: Units<'_>) -> bool {
     let is_known = units.unit() == Unit::Item || migration.is_filing();
     migration.whole().is_some() && migration.progress.parked == 0 && is_known
-}
-
-/// A stretch learns only at its next refresh that a job has converted one of its large accounts.
-fn is_old(tree: &Tree, migration: &Migration, key: &[u8]) -> Result<bool, Fault> {
-    let Some(value) = tree.get(Range::Headers, key)? else { return Ok(false) };
-    Ok(Item::parse(Range::Headers, key, &value)?.layout == migration.from)
 }

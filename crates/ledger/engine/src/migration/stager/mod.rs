@@ -10,6 +10,7 @@
 
 mod cached;
 mod census;
+mod correct;
 mod count;
 mod early;
 mod frontier;

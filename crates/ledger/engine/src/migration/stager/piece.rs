@@ -97,7 +97,7 @@ impl Piece<'_> {
                     return Ok(None);
                 }
                 (units.give_way)();
-                Stretch::clone(stretch).corrected(units, tree, changes)
+                Stretch::clone(stretch).corrected(units, tree, changes).map(Some)
             });
             for (&index, fresh) in batch.iter().zip(fresh.collect::<Vec<Result<_, Fault>>>()) {
                 // If the fault was not in the stretch's files or its base's, converting it anew meets that too.

@@ -201,15 +201,14 @@ impl Stretch {
         self.groups.iter().map(|group| group.redone).sum()
     }
 
-    /// What a pass over `tree` gives, up to `until` and `limit` or an edge of a group before those. `None` if
-    /// it cannot be brought level with `tree`.
+    /// What a pass over `tree` gives, up to `until` and `limit` or an edge of a group before those.
     pub fn cut(
         &self,
         units: Units<'_>,
         tree: &Tree,
         Extent { from, until, .. }: Extent<'_>,
         limit: Limit,
-    ) -> Result<Option<Cut>, Fault> {
+    ) -> Result<Cut, Fault> {
         // The limit falls in the group after those that fit, or in the next if calls have made them lighter.
         let start = self.group_of(from);
         let last = until.map_or(self.groups.len() - 1, |until| self.group_of(until));
@@ -224,7 +223,7 @@ impl Stretch {
             part.groups[0] = Group { from: from.to_vec(), sums, tag: None, amends, ..part.groups[0] };
             part = part.part(0..end - start);
         }
-        let Some(part) = part.rebased(units, tree)? else { return Ok(None) };
+        let part = part.rebased(units, tree)?;
 
         let is_crossed = until.is_some_and(|until| part.until.as_deref().is_none_or(|end| until < end));
         let whole = part.fitting(0, limit).min(part.groups.len() - usize::from(is_crossed));
@@ -249,7 +248,7 @@ impl Stretch {
             sums,
             next,
         };
-        Ok(Some(Cut { excerpt: part.excerpt.within(&keys), pass }))
+        Ok(Cut { excerpt: part.excerpt.within(&keys), pass })
     }
 
     /// How many groups from `start` on leave some of `limit`, so that a pass would visit all their units.

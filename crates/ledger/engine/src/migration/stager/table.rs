@@ -57,6 +57,9 @@ pub(crate) struct Table {
 pub(crate) struct Adopted {
     pub weight: u64,
     pub seal: Seal,
+    /// The key of the last account that was staged as small, and that calls have made large since. Its turns are the
+    /// correction of that work: they cost a small account's conversion, and a fraction of what those calls weighed.
+    pub grown: Option<Vec<u8>>,
 }
 
 impl Terms {
@@ -140,7 +143,7 @@ impl Table {
         let later = later.map(|stretch| (stretch, Extent { from: stretch.from(), ..extent }, UNLIMITED));
         let planned = Vec::from_iter([(first, extent, limit)].into_iter().chain(later));
         let cuts = planned.par_iter().map(|(stretch, extent, limit)| {
-            if_intact(&stretch.seal, || stretch.cut(units, tree, *extent, *limit))
+            if_intact(&stretch.seal, || stretch.cut(units, tree, *extent, *limit).map(Some))
         });
 
         let (mut taken, mut seal, mut room) = (Vec::<Cut>::new(), Seal::default(), limit);
@@ -354,6 +357,11 @@ impl Table {
 }
 
 impl Adopted {
+    /// Whether the account with this key is the one that has [grown](Self::grown).
+    pub fn has_grown(&self, key: &[u8]) -> bool {
+        self.grown.as_deref() == Some(key)
+    }
+
     /// Takes something from intact files.
     pub fn from<T>(&mut self, seal: &Seal, take: impl FnOnce() -> Result<Option<T>, Fault>) -> Option<T> {
         if_intact(seal, take).inspect(|_| self.seal.include(seal))

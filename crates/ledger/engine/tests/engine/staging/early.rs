@@ -165,6 +165,41 @@ fn accounts_may_fail_be_cured_and_become_large_or_small_in_the_notice() {
     }
 }
 
+/// The stager has not seen the change when block H runs.
+#[test]
+fn no_change_in_the_last_block_of_the_notice_takes_back_what_was_reported() {
+    let holds = |call: &dyn Fn(u64) -> Value| Vec::from_iter((0..90).map(call));
+    let changes = [
+        ("fails", vec![transfer(BANK, "a3", TRIGGER), place_hold("a3", 7, TRIGGER)]),
+        ("fails at once", vec![json!({"open": {"account": "n"}}), transfer(BANK, "n", TRIGGER)]),
+        ("is cured", vec![release_hold("f7", 0), transfer("f7", "a2", 1), transfer(BANK, "f8", 1)]),
+        ("becomes small", holds(&|it| release_hold("a0", it))),
+        ("becomes large", holds(&|it| place_hold("a1", it, 1))),
+    ];
+    for runtime in ["faulty/marrow-v2-lose-cent", "faulty/marrow-v3-trap-one"] {
+        for (change, calls) in &changes {
+            println!("an account {change} under {runtime}");
+            let failing = (0..40).map(|index| (format!("f{index}"), TRIGGER, vec![TRIGGER]));
+            let ledger = Vec::from_iter(accounts(30, 92).into_iter().chain(failing));
+            let mut follower = Follower::at_upload(runtime, &ledger, 1, 6);
+            while follower.left() > 1 {
+                follower.block(0, &[], |_| ());
+            }
+            follower.stage_all();
+            follower.block(0, calls, |_| ());
+            follower.note_before_h();
+            while follower.chain.phase() != Phase::NeedsRepair {
+                follower.lead(None, &[]);
+                follower.stage_all();
+            }
+            follower.play(&Event::Repair, &format!("{}-repair", &runtime[.."faulty/marrow-v2".len()]));
+            follower.block(0, &[], |_| ());
+            follower.sweep(u32::MAX);
+            follower.ends_as_offline();
+        }
+    }
+}
+
 #[test]
 fn a_cancellation_and_a_lapse_free_the_work() {
     for is_cancelled in [true, false] {

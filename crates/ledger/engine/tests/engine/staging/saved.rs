@@ -205,6 +205,20 @@ fn a_damaged_file_costs_only_the_work_in_it() {
     }
 }
 
+#[test]
+fn a_state_from_before_a_restart_never_becomes_a_base() {
+    let mut follower = Follower::at_upload("marrow-v2", &accounts(1000, 300), 1, 8);
+    follower.approach();
+    follower.stage_all();
+    follower.block(0, &[], |_| ());
+    follower.block(0, &[], |_| ());
+    follower.restart(Some(1), &[]);
+    follower.play(&Event::StageLate, "");
+    follower.block(0, &[transfer("a1", "a2", 1)], |_| ());
+    follower.lead(None, &[]);
+    follower.ends_as_offline();
+}
+
 /// As after a recovery that has given up blocks, which a validator had staged on.
 #[test]
 fn work_from_another_history_is_corrected_or_dropped() {
