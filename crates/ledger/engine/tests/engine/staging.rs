@@ -415,7 +415,7 @@ fn all_that_is_reported_as_staged_ends_the_migration() {
 }
 
 #[test]
-fn the_lookahead_follows_the_ceiling_and_is_given_up_in_a_pause() {
+fn the_lookahead_follows_the_ceiling_and_outlasts_a_pause() {
     let mut follower = Follower::before("marrow-v2", &accounts(3000, 0), 1, Protocol::newest());
     follower.block(0, &[], |_| ());
     follower.chain.decide(Action::Pace(Ceiling { steps: Some(4), items: None }));
@@ -424,8 +424,14 @@ fn the_lookahead_follows_the_ceiling_and_is_given_up_in_a_pause() {
 
     follower.chain.decide(Action::Pause);
     assert_eq!(follower.stage_all(), Staged::default());
+    let files = follower.unused_files();
     follower.block(0, &[], |_| ());
-    assert_eq!(follower.unused_files(), [""; 0]);
+    assert_eq!((follower.stage_all(), follower.unused_files()), (Staged::default(), files));
+
+    follower.chain.decide(Action::Resume);
+    assert_eq!(follower.stager.staged(&follower.chain.state), staged);
+    follower.sweep(u32::MAX);
+    follower.ends_as_offline();
 }
 
 #[test]

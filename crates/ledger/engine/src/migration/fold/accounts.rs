@@ -149,7 +149,7 @@ impl<'a> InOrder<'a> {
 }
 
 /// The most that a small account weighs.
-fn small_weight(step_weight: u64) -> u64 {
+pub(crate) fn small_weight(step_weight: u64) -> u64 {
     weight::SMALL_ACCOUNT.min(step_weight)
 }
 

@@ -16,7 +16,7 @@ mod run;
 mod stream;
 
 pub(crate) use access::{Obstacle, Restructured};
-pub(crate) use accounts::{Accounts, InOrder, Whole};
+pub(crate) use accounts::{Accounts, InOrder, Whole, small_weight};
 pub(crate) use chain::{Chain, MOST_BATCHES, Steps};
 pub(crate) use giants::{Giant, KnownGiants};
 pub(crate) use job::{Bookmark, End, Turn};

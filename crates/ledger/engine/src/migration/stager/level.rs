@@ -9,6 +9,7 @@ use stepwise_types::Height;
 const LAG_PART: u64 = 2;
 
 /// A [cold](super::cached) stretch may lag by so many blocks, which is longer than most sweeps of staged work take.
+/// So may any in a pause, which is meant to leave the machine to the payments.
 const COLD_LAG: u64 = 32;
 
 /// A block brings stretches level itself until it has corrected so many units. Each may cost it two reads of the disk.
@@ -50,7 +51,7 @@ impl Table {
     pub(super) fn due(&self, height: Height, left: u64) -> Vec<usize> {
         let lag = |index: &usize| self.stretches[*index].level_at.abs_diff(height);
         let cold = self.cold();
-        let least = |index: &usize| if cold.contains(index) { COLD_LAG } else { 1 };
+        let least = |index: &usize| if self.is_paused || cold.contains(index) { COLD_LAG } else { 1 };
         let is_due = |index: &usize| lag(index) >= left.div_ceil(LAG_PART).max(least(index));
         let mut due = Vec::from_iter((0..self.stretches.len()).filter(is_due));
         due.sort_by_key(|index| std::cmp::Reverse(lag(index).min(left)));

@@ -148,6 +148,7 @@ impl Stager {
         // The node stops at a block whose protocol it lacks.
         let Ok(system) = state.next_system() else { return Ok(Worked::Idle) };
         let system = self.system_for(state, system)?;
+        self.follow_step(state, &system)?;
         let terms = Terms::of(&system, state.params().step_weight);
         held.take_if(|work| work.table.terms != terms);
         if terms.is_none() || shelf.published.load().terms != terms {
@@ -221,6 +222,19 @@ impl Stager {
         } else {
             state.with_giants(next)
         }
+    }
+
+    /// Carries its work over to a new weight of the step, as far as that leaves it as it is.
+    fn follow_step(&self, state: &State, system: &System) -> Result<(), Fault> {
+        let terms = Terms::of(system, state.params().step_weight);
+        let Some((terms, migration)) = terms.zip(system.open_migration()) else { return Ok(()) };
+        for table in [&self.0.shelf.published, &self.0.shelf.saved] {
+            if table.load().has_other_step(&terms) {
+                let unit = state.conversion_of(migration)?.unit();
+                table.store(Arc::new(table.load().at_step_of(terms.clone(), unit)));
+            }
+        }
+        Ok(())
     }
 
     /// Whether it holds work from before this process, or any other. It must then be run once more after that has become useless.

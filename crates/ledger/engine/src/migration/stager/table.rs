@@ -10,8 +10,8 @@ use super::{
 };
 use crate::{
     Fault, Migration, Ownership, System,
-    migration::fold::{Bookmark, Turn},
-    migration::unit::{Left, Pass, Sums, Units},
+    migration::fold::{Bookmark, Turn, small_weight},
+    migration::unit::{Left, Pass, Sums, Unit, Units},
     registers::{Filed, Filing},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,7 +20,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::{Extent, Limit, Range, Seal, Tree};
 use stepwise_types::{Hash, Height};
 
-/// Everything apart from a unit's bytes that decides what becomes of it.
+/// Everything apart from a unit's bytes that decides what becomes of it, or what it weighs.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Terms {
     enacted_at: Height,
@@ -40,6 +40,8 @@ pub(crate) struct Table {
     /// The steps that the node staged in a slot, if it had timed any.
     pub(super) rate: Option<u32>,
     pub(super) cache: CacheRoom,
+    /// Whether the sweep stood still when the stager last saw it.
+    pub(super) is_paused: bool,
     /// In the order of the sweep. There is a gap where one was lost.
     pub(super) stretches: Vec<Arc<Stretch>>,
     /// By the key of the account's header.
@@ -307,6 +309,28 @@ impl Table {
     pub(super) fn gap_at<'a>(&'a self, range: Range, key: &'a [u8]) -> Extent<'a> {
         let next = self.stretches.get(self.passed(range, key)).filter(|it| it.range == range);
         Extent { until: next.map(|it| it.from()), ..Extent::from(range, key) }
+    }
+
+    /// Whether its terms differ from these in the step's weight alone, as after a change of the block time.
+    pub(super) fn has_other_step(&self, terms: &Terms) -> bool {
+        let is_other =
+            |own: &Terms| own != terms && *own == Terms { step_weight: own.step_weight, ..terms.clone() };
+        self.terms.as_ref().is_some_and(is_other)
+    }
+
+    /// The part that holds under such terms too.
+    ///
+    /// A step caps what a unit weighs, and in a fold it may decide which accounts are large. So a stretch stays if neither
+    /// step caps even a group of it, and both have the same large accounts. Turns and merges end with their step.
+    pub(super) fn at_step_of(&self, terms: Terms, unit: Unit) -> Self {
+        let (old, new) = (self.terms.as_ref().map_or(0, |own| own.step_weight), terms.step_weight);
+        let empty = Self { terms: Some(terms), cache: self.cache, ..Self::default() };
+        if unit == Unit::Account && small_weight(old) != small_weight(new) {
+            return empty;
+        }
+        let is_uncapped = |it: &&Arc<Stretch>| it.groups.iter().all(|group| group.sums.weight < old.min(new));
+        let stretches = self.stretches.iter().filter(is_uncapped).cloned().collect();
+        Self { stretches, count: self.count.clone(), ..empty }
     }
 
     /// The part whose files are as they were written.

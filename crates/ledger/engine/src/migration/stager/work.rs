@@ -151,9 +151,10 @@ impl Work {
         })
     }
 
-    /// Drops what blocks have passed, and all stretches while the sweep stands still.
+    /// Drops what blocks have passed. A pause keeps the rest.
     fn forget_passed(&mut self, state: &State, migration: &Migration) -> Result<(), Fault> {
-        let position = migration.cursor.position().filter(|_| migration.progress.phase == Phase::Migrating);
+        self.table.is_paused = migration.progress.phase == Phase::Paused;
+        let position = migration.cursor.position().filter(|_| migration.progress.phase != Phase::NeedsRepair);
         let passed =
             position.map_or(self.table.stretches.len(), |(range, key)| self.table.passed(range, key));
         let (mut stretches, begun) = (self.table.stretches[passed..].to_vec(), self.table.jobs.len());
@@ -166,9 +167,15 @@ impl Work {
         let coming = stretches.iter().flat_map(|stretch| &stretch.left).map(|left| left.key.clone());
         self.table.retries.retain(|key, _| migration.retry.as_ref().is_some_and(|from| key >= from));
         let coming = coming.chain(self.table.retries.keys().cloned());
+        // A pause stages no giant, and so lists none.
+        let giants = if self.table.is_paused {
+            self.table.jobs.keys().cloned().collect()
+        } else {
+            self.giants.clone()
+        };
         let mut jobs = BTreeMap::new();
         for (key, turns) in
-            open.chain(coming).chain(self.giants.clone()).filter_map(|key| self.table.jobs.remove_entry(&key))
+            open.chain(coming).chain(giants).filter_map(|key| self.table.jobs.remove_entry(&key))
         {
             let turns = Turns(turns.from(&records::bookmark(state.tree(), &key)?).to_vec());
             jobs.insert(key, turns);

@@ -206,6 +206,81 @@ fn a_damaged_file_costs_only_the_work_in_it() {
 }
 
 #[test]
+fn a_long_pause_under_traffic_and_a_restart_in_it_cost_no_work() {
+    for runtime in ["marrow-v2", "marrow-v3"] {
+        let mut follower = Follower::at_upload(runtime, &accounts(1000, 60), 20, 8);
+        follower.approach();
+        follower.stage_all();
+        assert_eq!(follower.chain.decide(Action::Pause), None);
+        let mut levelled = 0;
+        for block in 0..40 {
+            follower.busy_block();
+            levelled +=
+                u32::from(follower.stager.work(&follower.chain.state, &|| ()).unwrap() != Worked::Idle);
+            follower.stage_all();
+            if block == 20 {
+                follower.restart(Some(1), &[]);
+            }
+        }
+        assert!((1..4).contains(&levelled), "{levelled}");
+        assert_eq!(follower.chain.decide(Action::Resume), None);
+        assert!(matches!(follower.adopt(), (0, 1..)), "{runtime}");
+        follower.ends_as_offline();
+    }
+}
+
+/// Under a step of less than 4 million, the step decides which accounts of a fold are large.
+#[test]
+fn a_new_block_time_costs_only_the_work_that_it_changes() {
+    let cases = [("marrow-v2", 20, true), ("marrow-v3", 100, true), ("marrow-v3", 20, false)];
+    for ((runtime, scale, is_kept), restarts) in cases.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut follower = Follower::at_upload(runtime, &accounts(1000, 60), scale, 16);
+        follower.stage_all();
+        let (step_weight, items) = (follower.chain.state.params().step_weight, follower.staged_items());
+        let height = crate::block_times::schedule(&mut follower.chain, 12_000, 0, 3);
+        follower.chain.idle_until(height);
+        assert_eq!(follower.chain.state.params().step_weight, 2 * step_weight);
+        if restarts {
+            follower.restart(None, &[]);
+        }
+        let worked = follower.stager.work(&follower.chain.state, &|| ()).unwrap();
+        assert_eq!(
+            !matches!(worked, Worked::Piece { is_levelling: false, bytes: 1.., .. }),
+            is_kept,
+            "{runtime}"
+        );
+        if is_kept {
+            assert_eq!(follower.staged_items(), items);
+            follower.busy_block();
+            follower.approach();
+            assert!(matches!(follower.adopt(), (0, 1..)), "{runtime}");
+            follower.ends_as_offline();
+        }
+    }
+}
+
+/// The count of saved items follows the ledger, which loses some with each released hold.
+#[test]
+fn a_restart_leaves_no_more_items_unsaved_and_a_node_without_room_starts_one_block_before_h() {
+    let mut follower = Follower::at_upload("marrow-v2", &accounts(1000, 60), 20, 8);
+    for hold in 0..3 {
+        follower.block(0, &[release_hold("a0", hold)], |_| ());
+        follower.stage_all();
+        follower.restart(Some(hold), &[]);
+        let report = follower.stager.report(&follower.chain.state).unwrap();
+        assert_eq!([report.saved_items, report.total_items], [1060 - hold; 2]);
+    }
+    follower.stager = Stager::keeping(follower.chain.store.clone(), &follower.chain.state, Some(0));
+    while follower.left() > 0 {
+        follower.stage_all();
+        assert_eq!(follower.staged_items(), 0);
+        follower.block(0, &[], |_| ());
+    }
+    follower.stage_all();
+    assert_eq!(follower.staged_items(), 1058);
+}
+
+#[test]
 fn a_state_from_before_a_restart_never_becomes_a_base() {
     let mut follower = Follower::at_upload("marrow-v2", &accounts(1000, 300), 1, 8);
     follower.approach();
