@@ -24,4 +24,6 @@
 
 **Tests.** `crates/ledger/engine/tests/engine/bounds.rs` tries each number past its bound, and migrates at both ends of it.
 
+The script holds, since the weight is refused, and so is that of its control. With the largest weight that is allowed, the migration runs. With `FOUNDED_BY_OLD=1` it waits for protocol 6, so a copy that waits for 7 was run, and held.
+
 **Cost.** A motion that was written by hand with a larger number, such as an expiry that means "never", has to be drafted again.
