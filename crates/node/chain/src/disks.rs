@@ -50,6 +50,12 @@ impl Disks {
         committed_state(&Store::open_read_only(disk)?)
     }
 
+    /// The same as a state that can run modules.
+    pub fn peek_state(dir: &Path, runtimes: Runtimes) -> Result<State> {
+        let (tree, header) = Self::peek(dir)?;
+        History::open_read_only(Self::existing(dir).history)?.open_state(runtimes, tree, header)
+    }
+
     /// The highest block that these disks show, even if one of them is too damaged to open.
     pub fn last_height(&self) -> Option<Height> {
         let history = History::survey(&self.history).ok().and_then(|(last, _)| last);

@@ -200,9 +200,14 @@ impl Home {
         stepwise_chain::note_inherited_height(&folder, &self.genesis.chain_id(), &disks).map_err(at(&folder))
     }
 
+    /// Where it keeps snapshots for audits, if it does.
+    pub fn snapshots_dir(&self) -> Option<PathBuf> {
+        self.config.archive.then(|| self.dir.join(ARCHIVE_FOLDER))
+    }
+
     /// The disks that a node in this home runs on.
     pub fn storage(&self) -> Result<Storage, HomeError> {
-        let snapshots = self.config.archive.then(|| self.dir.join(ARCHIVE_FOLDER));
+        let snapshots = self.snapshots_dir();
         snapshots
             .iter()
             .try_for_each(|folder| OsDisk::create_folder(folder).map(drop).map_err(at(folder)))?;

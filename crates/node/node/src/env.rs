@@ -6,9 +6,6 @@ use stepwise_host::Host;
 use stepwise_types::{Genesis, Hash, Names, Params, PublicKey};
 use tokio::sync::watch;
 
-/// The free space without which a node does not start.
-pub const MIN_FREE_BYTES: u64 = 64 << 20;
-
 /// It is in the home only while a probe times the disk.
 const PROBE_FILE: &str = "probe";
 

@@ -57,7 +57,6 @@ mod voting;
 mod wiring;
 
 pub use blocks::{SlowDisk, Staging};
-pub use env::MIN_FREE_BYTES;
 pub use health::{Failure, Health, PeerHealth, Refused, TransactionStatus, Unanswered, Unavailable};
 pub use links::{Reply, Upstream};
 pub use membership::Staying;
@@ -67,6 +66,7 @@ pub use priority::{TRIAL_THREAD, give_way_to_blocks};
 pub use run::{recorded_differences, recorded_halt, remove_record};
 pub use stepwise_chain::Storage;
 pub use stepwise_consensus::Wait;
+pub use stepwise_engine::MIN_FREE_BYTES;
 pub use stepwise_host::Traffic;
 pub use stepwise_lifecycle::Halt;
 pub use stepwise_producer::{Work, pace::Limiter};

@@ -86,11 +86,6 @@ impl Life {
         self.status().keeps_up(self.env.host.elapsed())
     }
 
-    /// The size of the state's files that a snapshot has too.
-    pub fn shared_bytes(&self) -> u64 {
-        self.chain.data().and_then(|data| data.store()?.shared_bytes().ok()).unwrap_or(0)
-    }
-
     pub fn is_halted(&self) -> bool {
         self.status().halt().is_some()
     }
@@ -199,14 +194,7 @@ impl Life {
 
     /// Halts the node for a fault met while reading its state or history, and gives the refusal.
     pub fn fault(&self, failure: impl Into<Failure>) -> Unavailable {
-        // Damage to what was only staged goes away with a restart.
-        let mut halt = failure.into().at(self.height());
-        if let Halt::Fault { damaged: damaged @ true, reason, .. } = &mut halt {
-            let store = self.chain.data().and_then(Data::store);
-            store.iter().for_each(|store| store.reread_staged_file(reason));
-            *damaged = !store.is_some_and(|store| store.has_lost_staged_file());
-        }
-        self.halt(halt)
+        self.halt(failure.into().at(self.height()))
     }
 
     /// Halts for an error of catching up. Two sealed histories are no fault of this machine, and starting

@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 use stepwise_engine::{Fault, Stager, State, Worked, weight::RANDOM_WRITE};
 use stepwise_types::{Height, Position};
 
-/// After failing for so many block times, the stager leaves the work to the blocks, unless the disk is at fault.
+/// After failing for so many block times, the stager leaves the work to the blocks, unless those would fail too.
 const FAILING_SLOTS: u32 = 2;
 
 /// A slot has so many pieces at least, so that dear steps do not reach blocks in lumps.
@@ -64,6 +64,7 @@ pub(crate) struct Piece {
     height: Height,
     was_awaited: bool,
     worked: Result<Worked, Fault>,
+    would_fail_blocks: bool,
     /// The steps that are staged beyond that state's cursor now.
     steps: u32,
     saved: Option<Position>,
@@ -117,7 +118,8 @@ impl Staging {
 
     /// Takes in a piece, and gives what follows from its fault if it had one.
     ///
-    /// A disk that fails again halts the node, as in a commit, once blocks need the work. Any other fault may be a bug, which would halt every node.
+    /// A disk that fails again, and would fail a commit too, halts the node once blocks need the work. Any other fault may be
+    /// on every node, so blocks then convert for themselves.
     pub fn finish(
         &mut self,
         piece: Piece,
@@ -141,7 +143,7 @@ impl Staging {
                 Activity::Resting
             };
             return piece.worked.err().map(|fault| {
-                match fault.is_of_disk() && self.was_migrating && (had_failed || !retries) {
+                match piece.would_fail_blocks && self.was_migrating && (had_failed || !retries) {
                     true => Output::Fault(fault),
                     false => Output::StagingFailed(fault),
                 }
@@ -199,7 +201,17 @@ pub(crate) fn stage(state: &State, stager: &Stager, aim: Aim, machine: &dyn Mach
             saved = state.rules().ends_chunks_at_keys.then(|| stager.saved_reach(state)).flatten();
         })
     });
-    Piece { height: state.height(), was_awaited: aim.is_awaited, worked, steps, saved, wall, processor }
+    let would_fail_blocks = worked.as_ref().is_err_and(|fault| stager.would_fail_blocks(fault));
+    Piece {
+        height: state.height(),
+        was_awaited: aim.is_awaited,
+        worked,
+        would_fail_blocks,
+        steps,
+        saved,
+        wall,
+        processor,
+    }
 }
 
 /// Whether the next block may sweep.

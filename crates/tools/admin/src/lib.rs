@@ -16,6 +16,7 @@ pub mod may_stop;
 pub mod processes;
 pub mod ready;
 pub mod recovery;
+mod room;
 pub mod runbook;
 pub mod seeding;
 pub mod snapshot;

@@ -1,16 +1,14 @@
 //! `node ready`: whether the node on this machine is fit for its work and for a coming upgrade.
 
-use crate::{blocks::held_blocks, may_stop, processes::local_client};
+use crate::{blocks::held_blocks, may_stop, processes::local_client, room::Need};
 use anyhow::Context;
 use indicatif::{HumanBytes, HumanDuration};
 use serde::Serialize;
 use std::{fs, num::NonZeroUsize, time::Duration};
 use stepwise_client::{Client, governance::nothing_pending, without_login};
-use stepwise_engine::room_to_migrate;
 use stepwise_home::Home;
-use stepwise_node::MIN_FREE_BYTES;
 use stepwise_offline::machine::{CalibrateOptions, calibrate, rough_capacity};
-use stepwise_state::{Range, Store};
+use stepwise_state::Range;
 use stepwise_types::{
     Hash, Height, Params,
     api::{Condition, Governance, Leave, NodeStatus, PendingUpgrade, Stage, Work},
@@ -87,10 +85,13 @@ impl Expected {
             checks.extend(voting(&node, may_stop::ask(home, client, &node, true).await?));
         }
         checks.extend(upkeep(&node));
-        let sizes = Sizes::of(home).unwrap_or_default();
-        checks.extend([disk(&node, sizes), memory(&node, sizes)?]);
-        if node.condition == Condition::Serving {
-            let chain = client.governance().await?;
+        let chain =
+            if node.condition == Condition::Serving { Some(client.governance().await?) } else { None };
+        // A node that does not serve cannot say, but its state can.
+        let has_upgrade =
+            chain.as_ref().is_none_or(|it| it.pending.is_some() || it.migration.progress.phase.is_open());
+        checks.extend([disk(&node, Need::of(home, has_upgrade)), memory(&node, header_bytes(home))?]);
+        if let Some(chain) = chain {
             let params = home.genesis().params.at_height(&chain.block_times, chain.height);
             let since = chain.block_times.last().map_or(1, |change| change.height);
             let blocks = held_blocks(client, (since..=chain.height).rev().take(JUDGED_BLOCKS)).await?;
@@ -180,49 +181,25 @@ fn voting(node: &NodeStatus, leave: Leave) -> [Check; 2] {
     [check("voting", node.voting, detail), check("margin", leave.may_stop, leave.to_string())]
 }
 
-/// The bytes of a home's state.
-#[derive(Clone, Copy, Default)]
-struct Sizes {
-    headers: u64,
-    ledger: u64,
-    /// In files that a snapshot has too.
-    shared: u64,
+/// A node that is fetching its state may have none.
+fn header_bytes(home: &Home) -> u64 {
+    stepwise_chain::Disks::peek(home.dir()).map_or(0, |(tree, _)| tree.totals(Range::Headers).bytes)
 }
 
-impl Sizes {
-    /// A node that is fetching its state may have none.
-    fn of(home: &Home) -> Option<Self> {
-        let store = Store::open_read_only(stepwise_chain::Disks::existing(home.dir()).state).ok()?;
-        let [headers, entries] =
-            [Range::Headers, Range::Entries].map(|range| store.latest().0.totals(range).bytes);
-        Some(Self { headers, ledger: headers + entries, shared: store.shared_bytes().ok()? })
-    }
-}
-
-/// The validator's own report adds what the pending module makes the ledger grow by.
-fn disk(node: &NodeStatus, Sizes { ledger, shared, .. }: Sizes) -> Check {
-    let needed = room_to_migrate(ledger) + shared + MIN_FREE_BYTES;
-    let mut detail = format!(
-        "{} free; a migration needs {}, and what the records grow by",
-        HumanBytes(node.free_bytes),
-        HumanBytes(needed)
-    );
-    if shared > 0 {
-        detail +=
-            &format!(". Removing the snapshot that shares its files would spare {}", HumanBytes(shared));
-    }
-    check("disk", node.free_bytes >= needed, detail)
+fn disk(node: &NodeStatus, need: anyhow::Result<Need>) -> Check {
+    let (holds, detail) = need.map_or_else(|error| (false, format!("{error:#}")), |it| it.verdict(node));
+    check("disk", holds, detail)
 }
 
 /// The node must have room to grow by as much as it has ever held. Headers that do not fit beside it cost reads.
-fn memory(node: &NodeStatus, sizes: Sizes) -> anyhow::Result<Check> {
+fn memory(node: &NodeStatus, header_bytes: u64) -> anyhow::Result<Check> {
     let figures = fs::read_to_string("/proc/meminfo").context("/proc/meminfo")?;
     let line =
         figures.lines().find_map(|line| line.strip_prefix("MemAvailable:")?.trim().strip_suffix(" kB"));
     let available = line.context("/proc/meminfo has no MemAvailable")?.parse::<u64>()? << 10;
     let available = available.min(node.memory_room_bytes.unwrap_or(u64::MAX));
     let peak = node.peak_rss_bytes.unwrap_or(0);
-    let headers = sizes.headers * CACHED_PERCENT / 100;
+    let headers = header_bytes * CACHED_PERCENT / 100;
     let uncached = headers.saturating_sub(available) as f64 / headers.max(1) as f64;
     let cost = match uncached > 0.0 {
         true => format!(
@@ -301,6 +278,7 @@ fn speed(home: &Home, params: &Params, capacity: u64) -> anyhow::Result<Check> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use stepwise_engine::MigrationRoom;
     use stepwise_types::api::Voters;
 
     fn node() -> NodeStatus {
@@ -323,13 +301,25 @@ mod tests {
             [holds(true, true), holds(true, false), holds(false, true)],
             [[true, true], [true, false], [false, true]]
         );
-        let sizes = Sizes { headers: 1 << 20, ledger: 1 << 30, shared: 0 };
-        assert!(!disk(&node(), Sizes { shared: 1 << 30, ..sizes }).holds);
-        let reads = |headers| {
-            memory(&node(), Sizes { headers, ..sizes }).unwrap().detail.contains("reads from the disk")
+        let room = MigrationRoom {
+            records: 0,
+            registers: 0,
+            under_way: 200 << 20,
+            slack: 220 << 20,
+            shared: 0,
+            audit_copy: 0,
         };
+        let need = Need { room, has_growth: true, archive_free: None };
+        let larger =
+            [MigrationRoom { shared: 1 << 30, ..room }, MigrationRoom { registers: 1 << 30, ..room }];
+        assert!(larger.into_iter().all(|room| !disk(&node(), Ok(Need { room, ..need })).holds));
+        let room = MigrationRoom { audit_copy: 1 << 30, ..room };
+        let audits = |free| disk(&node(), Ok(Need { room, archive_free: Some(free), ..need })).holds;
+        assert!(!audits(node().free_bytes) && audits(2 << 30));
+        assert!(!disk(&node(), Err(anyhow::anyhow!("its state cannot be read"))).holds);
+        let reads = |headers| memory(&node(), headers).unwrap().detail.contains("reads from the disk");
         assert!(reads(1 << 50) && !reads(1 << 20));
-        let (disk, memory) = (|node: &_| disk(node, sizes), |node: &_| memory(node, sizes));
+        let (disk, memory) = (|node: &_| disk(node, Ok(need)), |node: &_| memory(node, 1 << 20));
         assert!(disk(&node()).holds && memory(&node()).unwrap().holds);
         assert!(!disk(&NodeStatus { free_bytes: 400_000_000, ..node() }).holds);
         assert!(!memory(&NodeStatus { memory_room_bytes: Some(0), ..node() }).unwrap().holds);

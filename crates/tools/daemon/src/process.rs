@@ -197,10 +197,11 @@ pub fn stop_requested(with_stdin: bool) -> io::Result<impl Future<Output = ()>> 
         thread::spawn(move || closed.send(io::copy(&mut io::stdin(), &mut io::sink())));
     }
     Ok(async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-            Ok(_) = stdin_closed => {}
-        }
+        let cause = tokio::select! {
+            _ = terminate.recv() => "SIGTERM",
+            _ = interrupt.recv() => "SIGINT",
+            Ok(_) = stdin_closed => "the end of its standard input",
+        };
+        tracing::info!(cause, "asked to stop");
     })
 }

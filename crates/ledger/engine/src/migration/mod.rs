@@ -5,6 +5,7 @@ pub(crate) mod backlog;
 pub(crate) mod chunk;
 pub(crate) mod conversion;
 pub(crate) mod fold;
+pub(crate) mod growth;
 pub(crate) mod handovers;
 pub(crate) mod inverse;
 pub(crate) mod order;

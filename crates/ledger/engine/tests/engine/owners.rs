@@ -147,7 +147,7 @@ fn validators_count_the_room_that_the_list_takes() {
     let mut chain = Chain::new(&accounts(300, 0));
     chain.prepare(HAND_OVER);
     let bytes = |chain: &Chain| chain.state.tree().totals(Range::System).bytes;
-    let (growth, before) = (chain.state.growth().unwrap(), bytes(&chain));
+    let (growth, before) = (chain.state.growth().unwrap().records, bytes(&chain));
     chain.sweep();
     assert!((growth / 2..=growth).contains(&(bytes(&chain) - before)), "{growth}");
 }

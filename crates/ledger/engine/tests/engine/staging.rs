@@ -1,6 +1,7 @@
 //! Staged work is a cache: any of it, none, or a damaged one gives the same header.
 
 mod cached;
+mod disk;
 mod early;
 mod saved;
 

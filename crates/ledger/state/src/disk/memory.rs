@@ -34,6 +34,7 @@ struct Folder {
     read_bytes: u64,
     uncached_bytes: u64,
     fail_from: Option<u64>,
+    fails_drains: bool,
 }
 
 /// Unlinks one name and links another, in one step.
@@ -118,6 +119,11 @@ impl MemDisk {
     pub fn fail_after(&self, count: Option<u64>) {
         let mut folder = self.folder.lock();
         folder.fail_from = count.map(|count| folder.writes.saturating_add(count));
+    }
+
+    /// Has every [`DiskFile::drain`] fail, or none. Staging needs that call, and a small commit does not.
+    pub fn fail_drains(&self, fails: bool) {
+        self.folder.lock().fails_drains = fails;
     }
 
     /// How many changes and syncs have succeeded.
@@ -393,6 +399,14 @@ impl DiskFile for MemFile {
     /// A third of the reads would have to wait.
     fn read_if_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
         offset % 3 != 1 && self.read_at(offset, buffer).is_ok()
+    }
+
+    fn drain(&self, _: u64, _: u64) -> io::Result<()> {
+        if self.disk.folder.lock().fails_drains {
+            Err(io::Error::other("simulated failure to drain"))
+        } else {
+            Ok(())
+        }
     }
 
     fn uncache(&self, _: u64, length: u64) {

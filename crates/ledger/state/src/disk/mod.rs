@@ -62,6 +62,9 @@ pub trait Disk: Send + Sync {
     /// The space left on the device.
     fn free_bytes(&self) -> io::Result<u64>;
 
+    /// Waits until that includes the removed files which nothing has open any more.
+    fn await_removals(&self) {}
+
     /// Claims the folder for one writer. A second claim is [`io::ErrorKind::WouldBlock`].
     fn lock(&self) -> io::Result<DiskLock>;
 

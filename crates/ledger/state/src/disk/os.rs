@@ -41,6 +41,9 @@ const SYNCING_THREADS: usize = 8;
 #[cfg(target_os = "linux")]
 const EARLY_WRITE_BYTES: usize = 256 << 10;
 
+/// The threads that close removed files.
+static CLOSING: Mutex<Vec<thread::JoinHandle<()>>> = Mutex::new(Vec::new());
+
 /// A folder on the real file system.
 #[derive(Clone, Debug)]
 pub struct OsDisk {
@@ -145,6 +148,11 @@ impl Disk for OsDisk {
 
     fn free_bytes(&self) -> io::Result<u64> {
         fs4::available_space(&self.folder)
+    }
+
+    fn await_removals(&self) {
+        let closing = std::mem::take(&mut *CLOSING.lock());
+        closing.into_iter().for_each(|thread| drop(thread.join()));
     }
 
     fn lock(&self) -> io::Result<DiskLock> {
@@ -318,7 +326,10 @@ impl Drop for OsFile {
         };
         if let Some(file) = self.file.take_if(is_slow) {
             // Without a thread the file is closed here.
-            let _ = thread::Builder::new().name("close-file".into()).spawn(move || drop(file));
+            let thread = thread::Builder::new().name("close-file".into()).spawn(move || drop(file));
+            let mut closing = CLOSING.lock();
+            closing.retain(|thread| !thread.is_finished());
+            closing.extend(thread);
         }
     }
 }
@@ -330,7 +341,13 @@ fn write_back(file: &File, offset: u64, length: u64, flags: libc::c_uint) -> io:
     use std::os::fd::AsRawFd;
     // SAFETY: the call touches no memory of this process, and the file is open.
     let status = unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, length as _, flags) };
-    // Some sandboxes lack the call. The sync then does all the work.
     let failure = (status != 0).then(io::Error::last_os_error);
-    failure.filter(|error| error.kind() != io::ErrorKind::Unsupported).map_or(Ok(()), Err)
+    failure.filter(|error| !is_refused_call(error)).map_or(Ok(()), Err)
+}
+
+/// How a sandbox or a file system says that it does not offer that call. The sync then does all the work.
+#[cfg(target_os = "linux")]
+fn is_refused_call(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidInput, NotSeekable, PermissionDenied, Unsupported};
+    matches!(error.kind(), Unsupported | PermissionDenied | InvalidInput | NotSeekable)
 }

@@ -4,8 +4,16 @@
 //! with a checksum of each run of bytes that has not been synced. Opening takes that commit if every checksum holds, as
 //! after a kill or most power cuts, and otherwise the last checkpoint.
 
-use super::{Store, manifest::Manifest, open_segments, record::Location, segment};
-use crate::{Disk, DiskFile, Fault, Result};
+use super::{
+    Shared, Store,
+    copy::remove,
+    losses,
+    manifest::Manifest,
+    open_segments,
+    record::Location,
+    segment::{self, Segment},
+};
+use crate::{Disk, DiskFile, Fault, Result, Unreadable};
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc32fast::Hasher;
 use std::{
@@ -40,8 +48,8 @@ pub struct Unsynced {
     written: BTreeMap<u32, (Arc<dyn DiskFile>, Vec<Run>)>,
     /// The last checkpoint's manifest and that of one under way: their hashes, and the segments that they name.
     saved: Vec<(Hash, BTreeSet<u32>)>,
-    /// The segments that only those commits use, with their sizes.
-    unused: BTreeMap<u32, u32>,
+    /// The segments that only those commits use.
+    unused: BTreeMap<u32, Unused>,
     /// The segments of each [`Base`](super::saved::Base). They stay until nothing holds it.
     held: Vec<Weak<BTreeSet<u32>>>,
     /// The segments among `written` that a spool has filled, and whether they must stay out of memory.
@@ -49,6 +57,14 @@ pub struct Unsynced {
     latest: Option<Arc<dyn DiskFile>>,
     /// The manifest of the latest commit, unless a checkpoint has taken it.
     newest: Option<Manifest>,
+}
+
+/// A segment that the latest commit does not use.
+#[derive(Clone, Copy)]
+pub struct Unused {
+    pub size: u32,
+    /// Its file's version when a commit last used it, if that is known. Nothing may change it from then on.
+    pub version: Option<u64>,
 }
 
 /// Bytes that were written ahead of the commit that uses them.
@@ -61,15 +77,20 @@ struct StagedRun {
 impl StagedRun {
     /// Fails if they have changed since. The next start then finds the same, goes back to the last checkpoint, and
     /// runs the blocks again.
-    fn check(&self, buffer: &mut Vec<u8>) -> Result<()> {
+    fn check(&self, store: &Shared, buffer: &mut Vec<u8>) -> Result<()> {
         let (at, checksum) = self.run;
         buffer.resize(at.size as usize, 0);
-        self.file.read_at(at.offset.into(), buffer)?;
+        match self.file.read_at(at.offset.into(), buffer) {
+            Err(error) if Unreadable::is(&error) || error.kind() == io::ErrorKind::UnexpectedEof => {
+                return Err(store.lose(at.segment));
+            }
+            read => read?,
+        }
         if self.is_bulk {
             self.file.uncache(at.offset.into(), at.size.into());
         }
         let is_whole = crc32fast::hash(buffer) == checksum;
-        is_whole.then_some(()).ok_or_else(|| Fault::Unstaged(segment::file_name(at.segment)))
+        is_whole.then_some(()).ok_or_else(|| store.lose(at.segment))
     }
 }
 
@@ -101,6 +122,17 @@ impl Unsynced {
         self.runs_of(manifest).filter_map(staged).collect()
     }
 
+    /// Whether a spool wrote this record, and no checkpoint has read it again.
+    pub fn has_yet_to_check(&self, record: Location) -> bool {
+        let runs = self.written.get(&record.segment).filter(|_| self.staged.contains_key(&record.segment));
+        runs.is_some_and(|(_, runs)| runs.iter().any(|(at, _)| at.offset <= record.offset))
+    }
+
+    /// Whether the last checkpoint uses a segment.
+    pub fn is_in_last_checkpoint(&self, number: u32) -> bool {
+        self.saved[0].1.contains(&number)
+    }
+
     /// The runs that lie within a commit.
     pub fn runs_of<'a>(&'a self, manifest: &'a Manifest) -> impl Iterator<Item = Run> + 'a {
         self.written.values().flat_map(|(_, runs)| runs).copied().filter(|run| is_within(run, manifest))
@@ -129,13 +161,18 @@ impl Unsynced {
     }
 
     /// Notes a segment that no commit uses.
-    pub fn note_unused(&mut self, number: u32, size: u32) {
-        self.unused.insert(number, size);
+    pub fn note_unused(&mut self, number: u32, unused: Unused) {
+        self.unused.insert(number, unused);
+    }
+
+    /// What was noted of such a segment.
+    pub fn unused(&self, number: u32) -> Option<Unused> {
+        self.unused.get(&number).copied()
     }
 
     /// Takes a segment off that list, and gives its size.
     pub fn take_unused(&mut self, number: u32) -> Option<u32> {
-        self.unused.remove(&number)
+        self.unused.remove(&number).map(|it| it.size)
     }
 
     fn held(&self) -> Vec<Arc<BTreeSet<u32>>> {
@@ -146,27 +183,20 @@ impl Unsynced {
     fn unused_bytes(&self, are_held: bool) -> u64 {
         let held = self.held();
         let counts = |(number, _): &(&u32, _)| held.iter().any(|it| it.contains(number)) == are_held;
-        self.unused.iter().filter(counts).map(|(_, size)| u64::from(*size)).sum()
+        self.unused.iter().filter(counts).map(|(_, it)| u64::from(it.size)).sum()
     }
 
     /// Gives the unused segments that no durable manifest names, and that nothing holds.
-    pub fn take_removable(&mut self) -> Vec<(u32, u32)> {
+    pub fn take_removable(&mut self) -> Vec<(u32, Unused)> {
         let held = self.held();
         let named = self.saved.iter().map(|(_, named)| named).chain(held.iter().map(Arc::as_ref));
-        let is_free = |number: &u32, _: &mut u32| named.clone().all(|named| !named.contains(number));
+        let is_free = |number: &u32, _: &mut Unused| named.clone().all(|named| !named.contains(number));
         self.unused.extract_if(.., is_free).collect()
     }
 }
 
 fn is_within((at, _): &Run, manifest: &Manifest) -> bool {
     manifest.segments.get(&at.segment).is_some_and(|usage| at.offset < usage.size)
-}
-
-fn remove_if_present(disk: &dyn Disk, name: &str) -> Result<()> {
-    match disk.remove(name) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        removed => Ok(removed?),
-    }
 }
 
 impl Store {
@@ -207,7 +237,10 @@ impl Store {
         drop(unsynced);
 
         disk.sync_files(&files)?;
-        staged.iter().filter(|run| !run.file.is_packed()).try_for_each(|run| run.check(&mut buffer))?;
+        staged
+            .iter()
+            .filter(|run| !run.file.is_packed())
+            .try_for_each(|run| run.check(&self.shared, &mut buffer))?;
         if has_new_files {
             disk.sync()?;
         }
@@ -227,7 +260,9 @@ impl Store {
     }
 
     /// Notes a commit whose records are written, and which has left these segments `unused`.
-    pub(super) fn note_commit(&self, manifest: Manifest, unused: BTreeMap<u32, u32>) {
+    pub(super) fn note_commit(&self, manifest: Manifest, unused: Vec<(u32, Segment)>) {
+        let note = |it: &Segment| Unused { size: it.usage.size, version: it.file.version().ok() };
+        let unused = BTreeMap::from_iter(unused.iter().map(|(number, it)| (*number, note(it))));
         let mut unsynced = self.shared.unsynced.lock();
         unsynced.written.retain(|number, _| !unused.contains_key(number));
         unsynced.unused.extend(unused);
@@ -250,11 +285,21 @@ impl Store {
     }
 
     /// Those that a failure leaves stay on the list, for the next time.
-    pub(super) fn remove_segments(&self, removable: Vec<(u32, u32)>) -> Result<()> {
+    pub(super) fn remove_segments(&self, removable: Vec<(u32, Unused)>) -> Result<()> {
         removable.iter().enumerate().try_for_each(|(done, (number, _))| {
-            remove_if_present(&*self.shared.disk, &segment::file_name(*number))
+            self.remove_segment(*number)
                 .inspect_err(|_| self.shared.unsynced.lock().unused.extend(removable[done..].iter().copied()))
         })
+    }
+
+    fn remove_segment(&self, number: u32) -> Result<()> {
+        remove(&*self.shared.disk, &segment::file_name(number))?;
+        if self.shared.lost.lock().remove(&number) {
+            // The record must outlast the file.
+            self.shared.disk.sync()?;
+            losses::forget(&*self.shared.disk, number)?;
+        }
+        Ok(())
     }
 }
 
@@ -275,6 +320,17 @@ pub fn latest_manifest(disk: &dyn Disk, is_writer: bool) -> Result<Manifest> {
     Ok(later.map_or(durable, |(manifest, _)| manifest))
 }
 
+/// Removes the segments that neither the last checkpoint nor a whole commit after it uses. Unlike opening, that writes nothing,
+/// and so works on a full disk.
+pub fn remove_uncommitted(disk: &dyn Disk) -> Result<()> {
+    let kept = [Manifest::load(disk)?, latest_manifest(disk, false)?];
+    // As in opening, a killed writer's manifest must be durable first.
+    disk.sync()?;
+    let is_unused = |number| kept.iter().all(|it| !it.segments.contains_key(&number));
+    let mut names = disk.list()?.into_iter().filter(|name| segment::file_number(name).is_some_and(is_unused));
+    Ok(names.try_for_each(|name| disk.remove(&name))?)
+}
+
 /// The commit after the `durable` one, with the files that it has written to, if nothing of it is lost.
 ///
 /// A writer writes each run over itself. After a failed sync, Linux can keep bytes readable that it will never send to
@@ -292,6 +348,9 @@ fn whole_after(
         borsh::from_slice(&body).ok().filter(|_| Hash::of(&body) == hash)?;
     let manifest = Manifest { has_tiles, ..manifest };
     follows.contains(&outline(durable).0).then_some(())?;
+    let is_adopted =
+        |number| manifest.segments.contains_key(number) && !durable.segments.contains_key(number);
+    (!losses::recorded(disk).ok()?.iter().any(is_adopted)).then_some(())?;
     // A later commit may have removed a segment that has no run here, since an earlier checkpoint synced it.
     open_segments(disk, &manifest, false).ok()?;
     let (mut files, mut buffer) = (Vec::new(), Vec::new());

@@ -72,6 +72,7 @@ impl Store {
             .partition(|(number, _)| pinned.contains(*number));
         segments.heads.retain(|_, number| segments.all.contains_key(number));
         segments.hot.retain(|number| segments.all.contains_key(number));
+        self.take_room(plan.iter().map(|(at, _)| u64::from(at.size)).sum(), &pinned)?;
         segments.write(
             &plan,
             &bulk,
@@ -106,7 +107,7 @@ impl Store {
         };
 
         self.shared.cache.tiles().map(Resident::trim);
-        let files = segments.files(&self.shared.cache);
+        let files = segments.files(&self.shared.cache, self.weak());
         settle(plan, tree, &manifest, &files);
         let mut cleanable = manifest.clone();
         cleanable.segments.retain(|number, _| !pinned.contains(*number));
@@ -114,10 +115,7 @@ impl Store {
         *tree.origin.write() = Cleaning::after(&cleanable, page_bytes);
         self.shared.spooled.watch_unused(&manifest);
         let spooled_bytes = waiting.iter().map(|(_, segment)| u64::from(segment.usage.size)).sum();
-        self.note_commit(
-            manifest.clone(),
-            unused.iter().map(|(number, it)| (*number, it.usage.size)).collect(),
-        );
+        self.note_commit(manifest.clone(), unused);
         let previous = std::mem::replace(
             &mut *self.shared.latest.write(),
             super::Commit { tree: tree.clone(), manifest, files, spooled_bytes },
@@ -147,7 +145,7 @@ impl Store {
             let live = u32::try_from(i64::from(segment.usage.live) + change).ok();
             segment.usage.live = live.filter(|live| *live <= segment.usage.size).ok_or_else(miscounted)?;
             if change > 0 {
-                pinned.check(number)?;
+                pinned.adopt(number)?;
             }
             if pinned.contains(number) {
                 continue;

@@ -4,7 +4,7 @@ use std::{
     borrow::Cow,
     io,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
@@ -12,6 +12,7 @@ use std::{
 use stepwise_types::Hash;
 
 use super::{
+    Shared,
     cache::Cache,
     delta, index, patch,
     record::{self, Address, Location, Record},
@@ -19,8 +20,11 @@ use super::{
     spool::Seal,
 };
 use crate::{
-    DiskFile, Fault, Result,
-    trie::{Trie, link::Heat},
+    DiskFile, Fault, Result, Unreadable,
+    trie::{
+        Trie,
+        link::{Heat, Link},
+    },
 };
 
 /// A sweep frees memory in pieces of this size.
@@ -29,6 +33,8 @@ const WINDOW_BYTES: u32 = 4 << 20;
 /// Branch records with no more than this between them are read together.
 const GAP_BYTES: u32 = 4 << 10;
 
+const MISMATCH: &str = "does not match its hash";
+
 /// The open segment files of one commit.
 ///
 /// Whoever holds this can read every record of that commit. A later commit may remove a file's
@@ -36,31 +42,36 @@ const GAP_BYTES: u32 = 4 << 10;
 #[derive(Clone)]
 pub struct Files(Arc<Open>);
 
+/// Segments, sorted by number.
+type Opened = Vec<(u32, Arc<dyn DiskFile>)>;
+
 struct Open {
-    /// Sorted by number.
-    segments: Vec<(u32, Arc<dyn DiskFile>)>,
+    segments: Opened,
     /// Shared by all commits of a store, which never uses a location twice.
     cache: Arc<Cache>,
     /// Those of the segments that a commit may not have taken up yet.
-    _seal: Seal,
+    seal: Seal,
+    /// It knows whether damage is the state's.
+    store: Weak<Shared>,
     /// Whether a later commit has been made.
     is_past: AtomicBool,
 }
 
 impl Files {
     /// Reads from `segments`, which are sorted by number.
-    pub fn new(segments: Vec<(u32, Arc<dyn DiskFile>)>, cache: Arc<Cache>) -> Arc<Self> {
-        Self::pinning(segments, cache, Seal::default())
+    pub(super) fn new(segments: Opened, cache: Arc<Cache>, store: Weak<Shared>) -> Arc<Self> {
+        let (seal, is_past) = Default::default();
+        Arc::new(Self(Arc::new(Open { segments, cache, seal, store, is_past })))
     }
 
     /// The same for spooled segments, which stay pinned for as long as any tree reads from them.
-    pub fn pinning(segments: Vec<(u32, Arc<dyn DiskFile>)>, cache: Arc<Cache>, seal: Seal) -> Arc<Self> {
-        Arc::new(Self(Arc::new(Open { segments, cache, _seal: seal, is_past: false.into() })))
+    pub(super) fn pinning(segments: Opened, seal: Seal, store: Weak<Shared>) -> Arc<Self> {
+        Arc::new(Self(Arc::new(Open { segments, cache: Cache::off(), seal, store, is_past: false.into() })))
     }
 
     /// The same files, with nothing cached.
     pub fn uncached(&self) -> Arc<Self> {
-        Self::new(self.0.segments.clone(), Cache::off())
+        Self::new(self.0.segments.clone(), Cache::off(), self.0.store.clone())
     }
 
     /// Notes that a later commit has been made. What is read from this one is then no longer cached: it would be mostly what
@@ -121,11 +132,11 @@ impl Files {
     ) -> Result<Record> {
         let bytes = match base {
             Some(base) => {
-                let (whole, changed) = checked_delta(address, hash, &record, &base)?;
+                let (whole, changed) = self.checked_delta(address, hash, &record, &base)?;
                 index::indexed(&whole, &changed)
             }
             None => {
-                matches(address.location, record::is_branch(&record, hash))?;
+                self.matches(address.location, record::is_branch(&record, hash))?;
                 if heat == Heat::Hot { index::indexed(&record, &[]) } else { record }
             }
         };
@@ -144,9 +155,10 @@ impl Files {
             for branch @ &(address, hash) in run {
                 let record = &bytes[whole(branch).within(all).expect("it is in its run")];
                 if address.base.is_some() {
-                    visit(&checked_delta(address, hash, &self.read(address.location)?, record)?.0);
+                    visit(&self.checked_delta(address, hash, &self.read(address.location)?, record)?.0);
                 } else {
-                    matches(address.location, record::is_branch(record, hash)).map(|()| visit(record))?;
+                    self.matches(address.location, record::is_branch(record, hash))?;
+                    visit(record);
                 }
             }
         }
@@ -174,8 +186,9 @@ impl Files {
         match self.file(location)?.read_at(location.offset.into(), out) {
             Ok(()) => Ok(()),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
-                Err(damaged(location, "is cut short"))
+                Err(self.damaged(location, "is cut short"))
             }
+            Err(error) if Unreadable::is(&error) => Err(self.blame(location, error.into())),
             Err(error) => Err(error.into()),
         }
     }
@@ -195,7 +208,72 @@ impl Files {
         let index = self.0.segments.binary_search_by_key(&location.segment, |(number, _)| *number);
         index
             .map(|index| &self.0.segments[index].1)
-            .map_err(|_| damaged(location, "is in no file of this commit"))
+            .map_err(|_| self.damaged(location, "is in no file of this commit"))
+    }
+
+    /// The record that a branch's delta makes of its base, if they are intact, and the positions that it changes.
+    fn checked_delta(
+        &self,
+        address: Address,
+        hash: &Hash,
+        delta: &[u8],
+        base: &[u8],
+    ) -> Result<(Vec<u8>, Vec<usize>)> {
+        delta::apply(delta, base).filter(|(whole, _)| record::is_branch(whole, hash)).ok_or_else(|| {
+            let base @ Location { segment, offset, .. } = address.base.unwrap_or_default();
+            let problem =
+                format!("and its base at byte {offset} of {} do not match their hash", file_name(segment));
+            self.blame(base, self.damaged(address.location, &problem))
+        })
+    }
+
+    /// The leaf that `patch` makes of the bytes that were read from `location`, if they are intact.
+    pub fn checked_leaf<'a>(
+        &self,
+        trie: Trie,
+        location: Location,
+        patch: &[u8],
+        hash: &Hash,
+        base: &'a [u8],
+    ) -> Result<Cow<'a, [u8]>> {
+        self.check_base(location, patch, base)?;
+        let page = self.patched(location, patch, base)?;
+        self.matches(location, trie.hash_leaves(&[&page]) == [*hash]).map(|()| page)
+    }
+
+    /// Checks that the bytes that were read from `location` are those that `patch` was made for.
+    pub fn check_base(&self, location: Location, patch: &[u8], base: &[u8]) -> Result<()> {
+        self.matches(location, patch::fits(patch, base))
+    }
+
+    /// The page that `patch` makes of a checked base. An empty patch changes nothing.
+    pub fn patched<'a>(&self, location: Location, patch: &[u8], base: &'a [u8]) -> Result<Cow<'a, [u8]>> {
+        if patch.is_empty() {
+            return Ok(base.into());
+        }
+        let mut page = Vec::with_capacity(base.len() + patch.len());
+        self.patch_into(location, patch, base, &mut page).map(|()| page.into())
+    }
+
+    /// Appends the page that a patch makes of a checked base.
+    pub fn patch_into(&self, location: Location, patch: &[u8], base: &[u8], out: &mut Vec<u8>) -> Result<()> {
+        patch::apply(patch, base, out).ok_or_else(|| self.damaged(location, "does not fit its patch"))
+    }
+
+    fn matches(&self, location: Location, is_intact: bool) -> Result<()> {
+        is_intact.then_some(()).ok_or_else(|| self.damaged(location, MISMATCH))
+    }
+
+    #[cold]
+    fn damaged(&self, location: Location, problem: &str) -> Fault {
+        self.blame(location, damage(location, problem))
+    }
+
+    fn blame(&self, location: Location, damage: Fault) -> Fault {
+        match self.0.store.upgrade() {
+            Some(store) => store.blame(location, self.0.seal.has_spooled(location.segment), damage),
+            None => damage,
+        }
     }
 }
 
@@ -203,64 +281,22 @@ fn blank(location: Location) -> Record {
     std::iter::repeat_n(0, location.size as usize).collect()
 }
 
-/// The record that a branch's delta makes of its base, if they are intact, and the positions that it changes.
-fn checked_delta(address: Address, hash: &Hash, delta: &[u8], base: &[u8]) -> Result<(Vec<u8>, Vec<usize>)> {
-    delta::apply(delta, base).filter(|(whole, _)| record::is_branch(whole, hash)).ok_or_else(|| {
-        let Location { segment, offset, .. } = address.base.unwrap_or_default();
-        damaged(
-            address.location,
-            &format!("and its base at byte {offset} of {} do not match their hash", file_name(segment)),
-        )
+/// Checks several leaves against the hashes in their links.
+pub fn check_hashes<'a>(trie: Trie, pages: impl Iterator<Item = (&'a Link, &'a [u8])> + Clone) -> Result<()> {
+    let hashes = trie.hash_leaves(&Vec::from_iter(pages.clone().map(|(_, page)| page)));
+    pages.zip(hashes).try_for_each(|((link, _), hash)| matches(link, link.summary.hash == hash))
+}
+
+/// Fails unless the record that was read for `link` is intact.
+#[inline]
+pub fn matches(link: &Link, is_intact: bool) -> Result<()> {
+    is_intact.then_some(()).ok_or_else(|| match link.stored() {
+        Some(stored) => stored.files.damaged(stored.address.location, MISMATCH),
+        None => damage(Location::default(), MISMATCH),
     })
 }
 
-/// The leaf that `patch` makes of the bytes that were read from `location`, if they are intact.
-pub fn checked_leaf<'a>(
-    trie: Trie,
-    location: Location,
-    patch: &[u8],
-    hash: &Hash,
-    base: &'a [u8],
-) -> Result<Cow<'a, [u8]>> {
-    check_base(location, patch, base)?;
-    let page = patched(location, patch, base)?;
-    matches(location, trie.hash_leaves(&[&page]) == [*hash]).map(|()| page)
-}
-
-/// Checks that the bytes that were read from `location` are those that `patch` was made for.
-pub fn check_base(location: Location, patch: &[u8], base: &[u8]) -> Result<()> {
-    matches(location, patch::fits(patch, base))
-}
-
-/// Checks several leaves, given each one's location and hash.
-pub fn check_hashes<'a>(
-    trie: Trie,
-    pages: impl Iterator<Item = (Location, &'a Hash, &'a [u8])> + Clone,
-) -> Result<()> {
-    let hashes = trie.hash_leaves(&Vec::from_iter(pages.clone().map(|(.., page)| page)));
-    pages.zip(hashes).try_for_each(|((location, wanted, _), hash)| matches(location, *wanted == hash))
-}
-
-/// The page that `patch` makes of a checked base. An empty patch changes nothing.
-pub fn patched<'a>(location: Location, patch: &[u8], base: &'a [u8]) -> Result<Cow<'a, [u8]>> {
-    if patch.is_empty() {
-        return Ok(base.into());
-    }
-    let mut page = Vec::with_capacity(base.len() + patch.len());
-    patch_into(location, patch, base, &mut page).map(|()| page.into())
-}
-
-/// Appends the page that a patch makes of a checked base.
-pub fn patch_into(location: Location, patch: &[u8], base: &[u8], out: &mut Vec<u8>) -> Result<()> {
-    patch::apply(patch, base, out).ok_or_else(|| damaged(location, "does not fit its patch"))
-}
-
-/// Fails unless the record at `location` is intact.
-pub fn matches(location: Location, is_intact: bool) -> Result<()> {
-    is_intact.then_some(()).ok_or_else(|| damaged(location, "does not match its hash"))
-}
-
-fn damaged(location: Location, problem: &str) -> Fault {
+fn damage(location: Location, problem: &str) -> Fault {
     Fault::Damaged(format!(
         "the record at byte {} of {} {problem}",
         location.offset,

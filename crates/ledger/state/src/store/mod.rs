@@ -7,6 +7,7 @@ mod copy;
 pub mod delta;
 pub mod files;
 pub mod index;
+mod losses;
 mod manifest;
 pub mod patch;
 pub mod recent;
@@ -23,10 +24,10 @@ mod tiling;
 pub mod warming;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     },
 };
@@ -71,6 +72,8 @@ struct Shared {
     /// For each segment whose range is known, whether that is the headers'.
     has_headers: Mutex<BTreeMap<u32, bool>>,
     saved: Mutex<Saved>,
+    /// The segments that are recorded as [lost](losses) to staging.
+    lost: Mutex<BTreeSet<u32>>,
     unsynced: Mutex<Unsynced>,
     /// Held throughout a checkpoint.
     checkpointing: Mutex<()>,
@@ -131,7 +134,8 @@ impl Store {
     fn recover(disk: Arc<dyn Disk>, lock: DiskLock) -> Result<Self> {
         let manifest = latest_manifest(&*disk, true)?;
         let mut segments = open_segments(&*disk, &manifest, true)?;
-        let saved = Found::in_folder(&*disk, &mut segments)?;
+        let mut lost = losses::recorded(&*disk)?;
+        let saved = Found::in_folder(&*disk, &mut segments, &lost)?;
         // A killed writer may have renamed this manifest without syncing the folder. It must be
         // durable before anyone relies on it, and before the older one's files are removed.
         disk.sync()?;
@@ -142,6 +146,9 @@ impl Store {
                 disk.remove(&name)?;
             }
         }
+        for number in lost.extract_if(.., |number| !saved.names(*number)) {
+            losses::forget(&*disk, number)?;
+        }
         for segment in segments.all.values() {
             if segment.file.size()? > segment.usage.size.into() {
                 segment.file.truncate(segment.usage.size.into())?;
@@ -149,13 +156,24 @@ impl Store {
         }
         let store = Self::assemble(disk, manifest, segments, Some(lock));
         store.shared.next_segment.fetch_max(saved.next_segment(), Relaxed);
+        *store.shared.lost.lock() = lost;
         store.resume(saved);
         Ok(store)
     }
 
     fn assemble(disk: Arc<dyn Disk>, manifest: Manifest, segments: Segments, lock: Option<DiskLock>) -> Self {
+        Self { shared: Arc::new_cyclic(|this| Self::share(disk, manifest, segments, lock, this.clone())) }
+    }
+
+    fn share(
+        disk: Arc<dyn Disk>,
+        manifest: Manifest,
+        segments: Segments,
+        lock: Option<DiskLock>,
+        this: Weak<Shared>,
+    ) -> Shared {
         let cache = Arc::default();
-        let files = segments.files(&cache);
+        let files = segments.files(&cache, this);
         let tree = Tree {
             tops: stored_tops(manifest.tops.clone(), &files),
             has_tiles: manifest.has_tiles,
@@ -163,7 +181,7 @@ impl Store {
             origin: Arc::new(RwLock::new(Cleaning::after(&manifest, 0))),
         };
         static OPENED: AtomicU64 = AtomicU64::new(0);
-        let shared = Shared {
+        Shared {
             identity: OPENED.fetch_add(1, Relaxed),
             disk,
             cache,
@@ -175,9 +193,9 @@ impl Store {
             spooled: Register::default(),
             has_headers: Mutex::default(),
             saved: Mutex::default(),
+            lost: Mutex::default(),
             lock,
-        };
-        Self { shared: Arc::new(shared) }
+        }
     }
 
     /// The latest committed tree, and the note that was committed with it.
@@ -271,7 +289,7 @@ impl Store {
         tops: [Option<(Summary, Location)>; Range::ALL.len()],
     ) -> Result<Tree> {
         let tree = Tree {
-            tops: stored_tops(tops, &built.files(&self.shared.cache)),
+            tops: stored_tops(tops, &built.files(&self.shared.cache, self.weak())),
             has_tiles: true,
             ..self.empty()
         };
@@ -289,6 +307,10 @@ impl Store {
     /// A segment number that has never been used.
     pub(crate) fn claim_segment(&self) -> u32 {
         self.shared.next_segment.fetch_add(1, Relaxed)
+    }
+
+    fn weak(&self) -> Weak<Shared> {
+        Arc::downgrade(&self.shared)
     }
 
     fn next_segment(&self) -> u32 {

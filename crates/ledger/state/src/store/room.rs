@@ -1,6 +1,6 @@
-//! Freeing dead bytes at once, for a writer that replaces much of a store on a disk with no room for a second.
+//! Finding room on a disk that runs short: in staged work for a commit, and in dead bytes for a writer that replaces much of a store.
 
-use super::{Store, segment::file_name, space::Cleaning};
+use super::{Store, segment::file_name, space::Cleaning, spool::Pinned};
 use crate::Result;
 
 /// What the cleaner copies for each commit.
@@ -9,10 +9,42 @@ const MOVED_BYTES: u64 = 32 << 20;
 /// The cleaner's copies take up to three quarters of what is free. The rest must let a node start again, which takes 64 MiB.
 pub(super) const LEAST_FREE_BYTES: u64 = 384 << 20;
 
+/// A commit takes from staged work until it can leave this much, for the other files on its disk.
+const LEFT_BYTES: u64 = 16 << 20;
+
 impl Store {
+    /// Gives up staged work, as far as a commit of so many bytes needs its room.
+    pub(super) fn take_room(&self, bytes: u64, pinned: &Pinned) -> Result<()> {
+        let lacking = || Ok::<_, crate::Fault>((bytes + LEFT_BYTES).saturating_sub(self.free_bytes()?));
+        if pinned.is_empty() || lacking()? == 0 {
+            return Ok(());
+        }
+        self.shared.disk.await_removals();
+        pinned.revoke(lacking()?)
+    }
+
+    /// Frees the files that only earlier commits use, and the staged ones that nothing holds. Gives the space that is then left.
+    pub fn reclaim(&self) -> Result<u64> {
+        self.shared.spooled.empty_abandoned()?;
+        if self.reclaimable_bytes() > 0 {
+            self.checkpoint()?;
+            let removable = self.shared.unsynced.lock().take_removable();
+            self.remove_segments(removable)?;
+        }
+        self.shared.disk.await_removals();
+        self.free_bytes()
+    }
+
     /// The space left on the device.
     pub fn free_bytes(&self) -> Result<u64> {
         Ok(self.shared.disk.free_bytes()?)
+    }
+
+    /// Whether its disk makes a small file durable, as a commit needs it to.
+    pub fn takes_writes(&self) -> bool {
+        const PROBE: &str = "write.probe";
+        let disk = &self.shared.disk;
+        disk.replace(PROBE, &[0]).and_then(|()| disk.remove(PROBE)).is_ok()
     }
 
     /// Whether so little is free that the cleaner must work now, while it still has room for its copies.

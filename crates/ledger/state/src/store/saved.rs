@@ -7,7 +7,7 @@
 use super::{
     Store,
     cache::Cache,
-    checkpoint::Run,
+    checkpoint::{Run, Unused, remove_uncommitted},
     copy::remove,
     files::Files,
     record::Location,
@@ -65,7 +65,7 @@ pub struct Saved {
     sizes: BTreeMap<u32, u32>,
 }
 
-/// What the file holds, between [`MAGIC`] and a CRC-32.
+/// What the file holds, between [`MAGIC`] and a CRC-32. [`Versions`] follow it, except in a file of 0.9.0.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Index {
     segments: BTreeMap<u32, Named>,
@@ -73,6 +73,10 @@ pub(super) struct Index {
     excerpts: Vec<Entry>,
     note: Vec<u8>,
 }
+
+/// The version of each segment that is not a spool's, as a commit has last left it. No read checks a borrowed page before a
+/// commit takes it back, so one that has another version by then is lost.
+type Versions = BTreeMap<u32, u64>;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Named {
@@ -95,6 +99,7 @@ struct Entry {
 #[derive(Default)]
 pub(super) struct Found {
     index: Index,
+    versions: Versions,
     files: Opened,
 }
 
@@ -151,12 +156,17 @@ impl Store {
             numbers.extend(&*segments);
             index.bases.push((tops_of(&tree)?, BTreeSet::clone(&segments)));
         }
-        let mut grown = Opened::new();
+        let (mut grown, mut versions) = (Opened::new(), Versions::new());
         for &number in numbers.intersection(&present) {
             // A failed sync is reported once to each handle, and the store's must not miss it.
             let file = disk.open(&file_name(number))?;
             let spooled = all.written(number).map(|it| (it, self.shared.unsynced.lock().long_runs(number)));
             let size = file.size()? as u32;
+            if spooled.is_none() {
+                let unused = self.shared.unsynced.lock().unused(number);
+                let version = unused.map_or_else(|| file.version().ok(), |it| it.version);
+                versions.extend(version.map(|it| (number, it)));
+            }
             let has_headers = self.shared.has_headers.lock().get(&number).copied();
             index.segments.insert(number, Named { size, has_headers, spooled });
             grown.extend((earlier.get(&number) != Some(&size)).then_some((number, file)));
@@ -167,7 +177,7 @@ impl Store {
         if grown.keys().any(|number| !earlier.contains_key(number)) {
             disk.sync()?;
         }
-        let mut bytes = [MAGIC, &encode(&index)].concat();
+        let mut bytes = [MAGIC, &encode(&index), &encode(&versions)].concat();
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         disk.replace(SAVED_NAME, &bytes)?;
         let (sizes, excerpts) = (index.sizes(), excerpts.into_iter().map(Some).collect());
@@ -197,11 +207,12 @@ impl Store {
         self.remove_segments(removable)
     }
 
-    /// Frees the room of what is saved in a folder whose store is not open.
+    /// Frees the room of all that no commit uses in a folder whose store is not open, whether it was saved or not.
     pub fn discard_saved(disk: Arc<dyn Disk>) -> Result<()> {
-        if disk.open_read_only(SAVED_NAME).is_ok() {
+        if Self::exists(&*disk)? {
             let lock = disk.lock()?;
-            disk.remove(SAVED_NAME)?;
+            remove(&*disk, SAVED_NAME)?;
+            remove_uncommitted(&*disk)?;
             Self::recover(disk, lock)?;
         }
         Ok(())
@@ -217,7 +228,7 @@ impl Store {
     }
 
     /// Takes up what an earlier process has saved, in a store that has just been opened.
-    pub(super) fn resume(&self, Found { index, files }: Found) {
+    pub(super) fn resume(&self, Found { index, versions, files }: Found) {
         let (tree, manifest) = (self.empty(), self.shared.latest.read().manifest.clone());
         let borrowed = BTreeSet::from_iter(index.excerpts.iter().flat_map(|it| &it.segments));
         let mut pins = BTreeMap::new();
@@ -233,7 +244,9 @@ impl Store {
             if borrowed.contains(&number) {
                 pins.insert(number, self.pin_saved(number, file, *size, spooled.map(|(written, _)| written)));
             } else if committed.is_none() {
-                unsynced.lock().note_unused(number, *size);
+                unsynced
+                    .lock()
+                    .note_unused(number, Unused { size: *size, version: versions.get(&number).copied() });
             }
         }
         self.shared.spooled.watch_unused(&manifest);
@@ -241,14 +254,14 @@ impl Store {
             numbers.map(|number| Some((*number, files.get(number)?.clone()))).collect::<Option<Vec<_>>>()
         };
         let bases = Vec::from_iter(index.bases.iter().map(|(tops, numbers)| {
-            let files = Files::new(open(&mut numbers.iter())?, Cache::off());
+            let files = Files::new(open(&mut numbers.iter())?, Cache::off(), self.weak());
             Some(self.hold(tops.open(&files, &tree), numbers.clone()))
         }));
         let excerpts = index.excerpts.iter().map(|Entry { tops, spans, segments, base }| {
             let base = base.map_or(Some(None), |base| bases.get(base as usize)?.clone().map(Some))?;
             let (segments, mut seal) = (open(&mut segments.iter())?, Seal::default());
             segments.iter().for_each(|(number, _)| seal.include(&pins[number]));
-            let files = Files::pinning(segments, Cache::off(), seal.clone());
+            let files = Files::pinning(segments, seal.clone(), self.weak());
             let tree = tops.open(&files, &tree);
             Some(SavedExcerpt {
                 excerpt: Excerpt { tree, spans: spans.clone(), borrowed: BTreeMap::new() },
@@ -269,11 +282,12 @@ impl Tops {
 }
 
 impl Index {
-    fn load(disk: &dyn Disk) -> Option<Self> {
+    fn load(disk: &dyn Disk) -> Option<(Self, Versions)> {
         let bytes = disk.read(SAVED_NAME).ok()?;
         let (body, _) =
             bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum)?;
-        borsh::from_slice(body.strip_prefix(MAGIC)?).ok()
+        let mut rest = body.strip_prefix(MAGIC)?;
+        Some((Self::deserialize(&mut rest).ok()?, borsh::from_slice(rest).unwrap_or_default()))
     }
 
     fn sizes(&self) -> BTreeMap<u32, u32> {
@@ -282,14 +296,17 @@ impl Index {
 }
 
 impl Found {
-    /// Reads the index, and has the latest commit's `segments` include the later bytes that it names.
-    pub fn in_folder(disk: &dyn Disk, segments: &mut Segments) -> Result<Self> {
-        let Some(index) = Index::load(disk) else {
+    /// Reads the index, and has the latest commit's `segments` include the later bytes that it names. It leaves
+    /// out the `lost` ones.
+    pub fn in_folder(disk: &dyn Disk, segments: &mut Segments, lost: &BTreeSet<u32>) -> Result<Self> {
+        let Some((index, versions)) = Index::load(disk) else {
             remove(disk, SAVED_NAME)?;
             return Ok(Self::default());
         };
         let mut files = Opened::new();
-        for (&number, Named { size, spooled, .. }) in &index.segments {
+        let adoptable = BTreeSet::from_iter(index.excerpts.iter().flat_map(|it| &it.segments));
+        for (&number, Named { size, spooled, .. }) in index.segments.iter().filter(|it| !lost.contains(it.0))
+        {
             let committed = segments.all.get_mut(&number);
             let file =
                 committed.as_ref().map(|it| it.file.clone()).or_else(|| disk.open(&file_name(number)).ok());
@@ -298,7 +315,13 @@ impl Found {
                 continue;
             };
             let is_committed = committed.as_ref().is_some_and(|it| it.usage.size >= *size);
-            if is_committed || spooled.as_ref().is_none_or(|(written, _)| written.is_in(&*file)) {
+            let is_intact = match spooled {
+                _ if is_committed => true,
+                Some((written, _)) => written.is_in(&*file),
+                None if committed.is_some() || !adoptable.contains(&number) => true,
+                None => file.version().is_ok_and(|found| versions.get(&number) == Some(&found)),
+            };
+            if is_intact {
                 // They are dead to the store, which must not write over them.
                 committed
                     .filter(|_| !is_committed)
@@ -307,11 +330,16 @@ impl Found {
                 files.insert(number, file);
             }
         }
-        Ok(Self { index, files })
+        Ok(Self { index, versions, files })
     }
 
     pub fn has(&self, number: u32) -> bool {
         self.files.contains_key(&number)
+    }
+
+    /// Whether the index names a segment, whatever has become of it.
+    pub fn names(&self, number: u32) -> bool {
+        self.index.segments.contains_key(&number)
     }
 
     /// The lowest segment number above all that the index names.

@@ -2,13 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, Weak},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 
-use super::{cache::Cache, files::Files, record::Location};
+use super::{Shared, cache::Cache, files::Files, record::Location};
 use crate::{Disk, DiskFile, Range, Result, trie::link::Heat};
 
 /// Records that lie side by side are written in runs of about this size.
@@ -215,8 +215,8 @@ impl Segments {
     }
 
     /// Handles for reading the files as they are now.
-    pub fn files(&self, cache: &Arc<Cache>) -> Arc<Files> {
+    pub(super) fn files(&self, cache: &Arc<Cache>, store: Weak<Shared>) -> Arc<Files> {
         let segments = self.all.iter().map(|(&number, segment)| (number, segment.file.clone())).collect();
-        Files::new(segments, cache.clone())
+        Files::new(segments, cache.clone(), store)
     }
 }

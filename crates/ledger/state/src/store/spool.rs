@@ -59,6 +59,8 @@ struct Spooled {
     written: Mutex<Content>,
     /// Whether a check has found that something else changed or removed the file.
     was_changed: AtomicBool,
+    /// Whether a commit has used it.
+    was_adopted: AtomicBool,
     /// Keeps its name, if a commit that was under way when it was pinned gives it up.
     _held: Arc<BTreeSet<u32>>,
 }
@@ -109,7 +111,11 @@ pub struct Register {
 }
 
 /// The spooled segments that were pinned when a commit began.
-pub struct Pinned(BTreeMap<u32, Arc<Spooled>>);
+pub struct Pinned {
+    held: BTreeMap<u32, Arc<Spooled>>,
+    /// Those that nothing holds any more. They go only once the commit is written.
+    abandoned: Vec<Arc<Spooled>>,
+}
 
 impl Store {
     /// Starts writing ahead of the commits.
@@ -141,6 +147,7 @@ impl Store {
         let spooled =
             self.pin(number, file.clone(), written.is_some_and(|it| it.has_only_branches), written.is_none());
         spooled.synced.store(size, SeqCst);
+        spooled.was_adopted.store(self.shared.unsynced.lock().is_in_last_checkpoint(number), SeqCst);
         if let Some(Written { content, .. }) = written {
             *spooled.written.lock() = *content;
             spooled.set_version(file.version().unwrap_or(SPOILED));
@@ -155,9 +162,13 @@ impl Store {
         has_only_branches: bool,
         is_borrowed: bool,
     ) -> Arc<Spooled> {
-        let (synced, version) =
-            (AtomicU32::new(0), AtomicU64::new(if is_borrowed { IN_USE } else { BEING_WRITTEN }));
-        let (written, was_changed) = Default::default();
+        let version = match self.shared.unsynced.lock().unused(number) {
+            _ if !is_borrowed => BEING_WRITTEN,
+            Some(unused) => unused.version.unwrap_or(SPOILED),
+            None => IN_USE,
+        };
+        let (synced, version) = (AtomicU32::new(0), AtomicU64::new(version));
+        let (written, was_changed, was_adopted) = Default::default();
         let _held = Arc::new(BTreeSet::from([number]));
         self.shared.unsynced.lock().hold(&_held);
         let spooled = Arc::new(Spooled {
@@ -169,23 +180,23 @@ impl Store {
             version,
             written,
             was_changed,
+            was_adopted,
             _held,
         });
         self.shared.spooled.sender.send(spooled.clone()).expect("the store has the receiver");
         spooled
     }
 
-    /// Whether something else has changed or removed a staged file that may be in use. Damage that a fork meets
-    /// then says nothing about the commits: if they have any, it shows again once the store is reopened.
+    /// The names of the files that a spool has made, and that no commit has used.
+    pub fn staged_files(&self) -> Vec<String> {
+        let known = self.shared.spooled.known();
+        known.iter().filter(|it| it.is_only_staged()).map(|it| segment::file_name(it.number)).collect()
+    }
+
+    /// Whether something else has changed or removed a staged file that a fork may use.
     pub fn has_lost_staged_file(&self) -> bool {
         let known = self.shared.spooled.known().clone();
         known.iter().any(|spooled| spooled.check().is_err() && spooled.was_changed.load(SeqCst))
-    }
-
-    /// Reads the staged file that a `fault` names, if it names one, for a change that the file system did not see.
-    pub fn reread_staged_file(&self, fault: &str) {
-        let known = self.shared.spooled.known().clone();
-        known.iter().filter(|it| fault.contains(&segment::file_name(it.number))).for_each(|it| it.reread());
     }
 }
 
@@ -263,7 +274,7 @@ impl Spool {
         let borrowed = Seal(missing.map(|(&number, file)| self.borrow(number, file)).collect());
         seal.include(&borrowed);
         let segments = seal.0.iter().map(|spooled| (spooled.number, spooled.file.clone())).collect();
-        settle_all(plan, &Files::pinning(segments, Cache::off(), seal.clone()));
+        settle_all(plan, &Files::pinning(segments, seal.clone(), self.store.weak()));
         Ok((self.open.size() - before, seal))
     }
 
@@ -356,6 +367,11 @@ impl Seal {
         self.0.iter().map(|spooled| spooled.number)
     }
 
+    /// Whether it has this segment, and a spool has made that.
+    pub(super) fn has_spooled(&self, number: u32) -> bool {
+        self.find(number).is_ok_and(|place| !self.0[place].is_borrowed)
+    }
+
     /// What a spool has made of one of them, unless that is borrowed.
     pub(super) fn written(&self, number: u32) -> Option<Written> {
         let spooled = self.find(number).ok().map(|place| &self.0[place]).filter(|it| !it.is_borrowed)?;
@@ -403,12 +419,19 @@ impl Spooled {
         Ok(version)
     }
 
-    fn reread(&self) {
-        let written = *self.written.lock();
-        if Content::of(&*self.file, written.size).is_ok_and(|found| found != written) {
-            self.was_changed.store(true, SeqCst);
-            self.set_version(SPOILED);
-        }
+    fn is_only_staged(&self) -> bool {
+        !self.is_borrowed && !self.was_adopted.load(SeqCst)
+    }
+
+    /// Gives the bytes that it had.
+    fn empty(&self) -> io::Result<u64> {
+        let size = self.file.size()?;
+        self.file.truncate(0).map(|()| size)
+    }
+
+    fn lose(&self) {
+        self.was_changed.store(true, SeqCst);
+        self.set_version(SPOILED);
     }
 
     fn check(&self) -> Result<()> {
@@ -480,6 +503,26 @@ impl Register {
         }
     }
 
+    /// Whether a spool has made or borrowed this segment, and something still holds it.
+    pub fn has(&self, number: u32) -> bool {
+        self.known().iter().any(|it| it.number == number && Arc::strong_count(it) > 1)
+    }
+
+    /// Makes every check of that fail.
+    pub fn lose(&self, number: u32) {
+        self.known().iter().filter(|it| it.number == number).for_each(|it| it.lose());
+    }
+
+    /// Empties the spooled files that nothing holds and no commit has used. The next commit removes them.
+    pub fn empty_abandoned(&self) -> io::Result<()> {
+        let is_abandoned = |it: &&Arc<Spooled>| Arc::strong_count(it) == 1 && it.is_only_staged();
+        let abandoned = Vec::from_iter(self.known().iter().filter(is_abandoned).cloned());
+        abandoned.iter().try_for_each(|it| {
+            it.synced.store(0, SeqCst);
+            it.empty().map(drop)
+        })
+    }
+
     /// Whether no spool has made or borrowed a segment that the store still has to deal with.
     pub fn is_empty(&self) -> bool {
         self.known().is_empty()
@@ -488,7 +531,7 @@ impl Register {
     /// Adds the spooled segments to those of a commit, as far as they are synced. `take_back` gives the size of one that an
     /// earlier commit has given up, if it is still there.
     pub fn offer_to(&self, segments: &mut Segments, take_back: impl Fn(u32) -> Option<u32>) -> Pinned {
-        let mut known = self.known();
+        let (mut known, mut abandoned) = (self.known(), Vec::new());
         known.retain(|spooled| {
             // In this order: once it is no longer pinned, it does not grow.
             let (is_pinned, size) = (Arc::strong_count(spooled) > 1, spooled.synced.load(SeqCst));
@@ -519,20 +562,41 @@ impl Register {
                 has_only_branches: *has_only_branches,
             });
             (segment.usage.size, segment.synced) = (size, size);
+            abandoned.extend((!is_pinned).then(|| spooled.clone()));
             is_pinned
         });
-        Pinned(known.iter().map(|spooled| (spooled.number, spooled.clone())).collect())
+        Pinned { held: known.iter().map(|spooled| (spooled.number, spooled.clone())).collect(), abandoned }
     }
 }
 
 impl Pinned {
-    /// Whether the segment must stay as it is.
-    pub fn contains(&self, number: u32) -> bool {
-        self.0.contains_key(&number)
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty() && self.abandoned.is_empty()
     }
 
-    /// Refuses to let a commit take up records of a segment that was changed.
-    pub fn check(&self, number: u32) -> Result<()> {
-        self.0.get(&number).map_or(Ok(()), |spooled| spooled.check())
+    /// Whether the segment must stay as it is.
+    pub fn contains(&self, number: u32) -> bool {
+        self.held.contains_key(&number)
+    }
+
+    /// Notes that a commit takes up records of a segment, and refuses that if it was changed.
+    pub fn adopt(&self, number: u32) -> Result<()> {
+        let Some(spooled) = self.held.get(&number) else { return Ok(()) };
+        spooled.was_adopted.store(true, SeqCst);
+        spooled.check()
+    }
+
+    /// Empties spooled files that no commit has used, the latest first, until they have freed so many bytes. That frees
+    /// them whoever holds them, and those find them changed.
+    pub fn revoke(&self, mut bytes: u64) -> Result<()> {
+        for spooled in self.abandoned.iter().chain(self.held.values().rev()).filter(|it| it.is_only_staged())
+        {
+            if bytes == 0 {
+                break;
+            }
+            spooled.lose();
+            bytes = bytes.saturating_sub(spooled.empty()?);
+        }
+        Ok(())
     }
 }

@@ -12,7 +12,7 @@ use super::{
 use crate::{
     Range, Result, Tree,
     format::{Prefix, Summary, page},
-    store::files::{check_base, matches, patch_into},
+    store::files::matches,
     trie::{
         Trie,
         desk::Desk,
@@ -173,7 +173,7 @@ impl Trie {
         let (mut tiles, mut checks) = (Vec::with_capacity(sources.len()), Vec::with_capacity(sources.len()));
         for ((Wanted { link, stored, .. }, given), asked) in sources.into_iter().zip(asked) {
             let location = link.location().unwrap_or_default();
-            checks.push((location, &link.summary.hash));
+            checks.push(link);
             let (mut tile, checksum) = match stored.as_ref().zip(asked) {
                 None => {
                     let bytes = given.map_or_else(|| link.leaf(self).map(|bytes| bytes.to_vec()), Ok)?;
@@ -191,9 +191,9 @@ impl Trie {
                     }
                     let checksum = stored.patch.is_empty().then(|| crc32fast::hash(record));
                     if checksum.is_none() {
-                        check_base(location, &stored.patch, record)?;
+                        stored.files.check_base(location, &stored.patch, record)?;
                         patched.clear();
-                        patch_into(location, &stored.patch, record, patched)?;
+                        stored.files.patch_into(location, &stored.patch, record, patched)?;
                         record.clear();
                         record.reserve_exact(capacity(patched.len()));
                         record.extend_from_slice(patched);
@@ -201,14 +201,14 @@ impl Trie {
                     (tile, checksum)
                 }
             };
-            matches(location, tile.renew(checksum).is_some())?;
+            matches(link, tile.renew(checksum).is_some())?;
             tiles.push(Some(tile));
         }
         let mut hashing = Hashing::new(tiles.len(), rehash);
         tiles.iter_mut().flatten().for_each(|tile| hashing.add(&mut tile.outline, &tile.bytes));
         hashing.finish();
-        for (tile, (location, hash)) in tiles.iter().zip(checks) {
-            matches(location, tile.as_ref().is_none_or(|tile| tile.outline.hash() == *hash))?;
+        for (tile, link) in tiles.iter().zip(checks) {
+            matches(link, tile.as_ref().is_none_or(|tile| tile.outline.hash() == link.summary.hash))?;
         }
         Ok(tiles)
     }

@@ -13,10 +13,7 @@ use super::{
 use crate::{
     Result,
     format::Range,
-    store::{
-        cache::prefetch,
-        files::{check_base, check_hashes, patch_into},
-    },
+    store::{cache::prefetch, files::check_hashes},
 };
 
 /// The processor loads this many pages ahead of the one that is being copied.
@@ -132,18 +129,15 @@ impl Fetched {
                 page.source = Source::Read;
             }
             if page.source == Source::Read {
-                check_base(location, &stored.patch, record)?;
+                stored.files.check_base(location, &stored.patch, record)?;
             }
             if page.source != Source::OnDevice && !stored.patch.is_empty() {
-                patch_into(location, &stored.patch, record, others)?;
+                stored.files.patch_into(location, &stored.patch, record, others)?;
                 page.other = Some(start..others.len());
             }
         }
         let read = on_disk().filter(|(at, ..)| self.pages[*at].source == Source::Read);
-        check_hashes(
-            trie,
-            read.filter_map(|(at, summary, it)| Some((it.address.location, &summary.hash, self.page(at)?))),
-        )
+        check_hashes(trie, read.filter_map(|(at, ..)| Some((links[at], self.page(at)?))))
     }
 }
 

@@ -15,7 +15,7 @@ use crate::{
     proof::Exhibits,
     store::{
         cache::{Cache, prefetch},
-        files::{Files, checked_leaf, patched},
+        files::Files,
         patch::Patch,
         recent::Ring,
         record::{Address, Location, Record, USUAL_CHILDREN},
@@ -109,7 +109,7 @@ impl Stored {
             return Ok(record);
         }
         let record = self.files.read(location)?;
-        checked_leaf(trie, location, &self.patch, &summary.hash, &record)?;
+        self.files.checked_leaf(trie, location, &self.patch, &summary.hash, &record)?;
         if let Some(ring) = ring.filter(|_| trie.heat == Heat::Hot) {
             ring.lock().insert(location, &record);
         }
@@ -124,7 +124,7 @@ impl Stored {
 
     /// The page, given that record.
     pub fn page<'a>(&self, base: &'a [u8]) -> Result<Cow<'a, [u8]>> {
-        patched(self.address.location, &self.patch, base)
+        self.files.patched(self.address.location, &self.patch, base)
     }
 }
 

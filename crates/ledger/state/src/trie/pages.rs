@@ -14,7 +14,7 @@ use crate::{
         Prefix, Summary, Totals, bit_at, first_difference,
         page::{self, Sorted},
     },
-    store::files::{check_base, check_hashes},
+    store::files::check_hashes,
     tile,
 };
 
@@ -65,15 +65,14 @@ impl Trie {
         for (link, span) in links.iter().zip(spans) {
             let record = &buffer[span];
             let content = on_disk(link).map_or(Ok(record.into()), |stored| {
-                check_base(stored.address.location, &stored.patch, record).and_then(|()| stored.page(record))
+                stored.files.check_base(stored.address.location, &stored.patch, record)?;
+                stored.page(record)
             })?;
             read.push(ReadPage { record, content });
         }
         check_hashes(
             self,
-            links.iter().zip(&read).filter_map(|(link, page)| {
-                Some((on_disk(link)?.address.location, &link.summary.hash, &*page.content))
-            }),
+            links.iter().zip(&read).filter_map(|(link, page)| on_disk(link).map(|_| (link, &*page.content))),
         )?;
         Ok(read)
     }

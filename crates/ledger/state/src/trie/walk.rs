@@ -11,10 +11,7 @@ use super::{
 use crate::{
     Result,
     format::page::Reader,
-    store::{
-        files::checked_leaf,
-        record::{Location, Record},
-    },
+    store::record::{Location, Record},
 };
 
 /// Pages within this many bytes of each other on disk are read at once.
@@ -98,7 +95,7 @@ impl Walk {
                 self.stretch = (stretch, stored.files.read(stretch)?);
             }
             if let Some(span) = location.within(self.stretch.0) {
-                match checked_leaf(
+                match stored.files.checked_leaf(
                     self.trie,
                     location,
                     &stored.patch,

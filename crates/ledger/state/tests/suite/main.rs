@@ -6,6 +6,7 @@ mod disk;
 mod edits;
 mod faults;
 mod golden;
+mod losses;
 mod model;
 mod patches;
 mod peers;

@@ -281,3 +281,42 @@ fn a_page_that_is_committed_during_its_edit_comes_out_right() {
         });
     }
 }
+
+/// Overwrites the middle of the largest of these files.
+fn overwrite_largest(disk: &MemDisk, names: &[String]) {
+    let files = names.iter().filter(|it| it.ends_with(".segment")).filter_map(|it| disk.open(it).ok());
+    let file = files.max_by_key(|it| it.size().unwrap()).unwrap();
+    file.write_at(file.size().unwrap() / 2, &[0x55; 64]).unwrap();
+}
+
+#[test]
+fn saved_work_is_lost_only_if_a_former_file_under_it_changed_while_the_store_was_closed() {
+    for (is_saved_before, is_changed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (disk, store) = new_store();
+        let swept = rewrap(bulky(&store, 1));
+        let former = disk.list().unwrap();
+        let excerpt = swept.tree.excerpt(Range::ALL.map(|_| Spans::between(&[], None))).unwrap();
+        let mut spool = store.spool().unwrap();
+        let (_, seal) = spool.write(&excerpt, 0).unwrap();
+        spool.sync().unwrap();
+        let saved = stepwise_state::SavedExcerpt { excerpt, seal, base: None };
+        let save = || store.save(vec![saved.clone()], b"note".to_vec()).unwrap();
+        is_saved_before.then(save);
+        store.commit(&store.empty(), &[]).unwrap();
+        (!is_saved_before).then(save);
+        disk.crash(1);
+        is_changed.then(|| overwrite_largest(&disk, &former));
+        assert_eq!(Store::open(Arc::new(disk)).unwrap().saved().excerpts[0].is_none(), is_changed);
+    }
+}
+
+#[test]
+fn a_former_file_that_changed_before_it_was_borrowed_is_not_taken_back() {
+    let (disk, store) = new_store();
+    let swept = rewrap(bulky(&store, 1));
+    let (former, _base) = (disk.list().unwrap(), store.base(&store.latest().0));
+    let excerpt = swept.tree.excerpt(Range::ALL.map(|_| Spans::between(&[], None))).unwrap();
+    store.commit(&store.empty(), &[]).unwrap();
+    overwrite_largest(&disk, &former);
+    assert!(store.spool().unwrap().write(&excerpt, 0).unwrap().1.check().is_err());
+}

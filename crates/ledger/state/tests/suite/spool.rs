@@ -100,7 +100,7 @@ fn a_fault_from_an_unseen_flip_in_a_staged_file_is_no_damage_to_the_state() {
     for name in disk.list().unwrap().iter().filter(|name| *name != "manifest") {
         disk.flip(name, disk.open(name).unwrap().size().unwrap() / 2);
     }
-    store.reread_staged_file(&store.commit(&adopted, &[]).unwrap_err().to_string());
+    assert!(matches!(store.commit(&adopted, &[]), Err(stepwise_state::Fault::Unstaged(_))));
     assert!(store.has_lost_staged_file());
     Store::open_read_only(Arc::new(disk)).unwrap().audit().unwrap();
 }

@@ -8,6 +8,7 @@ mod install;
 mod leases;
 mod mend;
 mod reached;
+mod room;
 mod shown;
 mod snapshots;
 mod terms;
@@ -291,17 +292,19 @@ impl Data {
         seal: Option<Seal>,
         announce: impl FnOnce(),
     ) -> Result<()> {
-        let mut current = self.current()?;
         if let Some(archive) = archive {
-            archive.step(&current, &state, &self.0.history, &self.epochs())?;
+            archive.step(&self.current()?, &state, &self.0.history, &self.epochs())?;
         }
         announce();
+        self.spare_disk(&state)?;
+        let mut current = self.current()?;
         self.pack_under(state.system().protocols.current);
         current.store.commit_unsynced(state.tree(), &encode(state.header()))?;
-        current.advance(state, seal);
+        current.advance(state.clone(), seal);
         // Dropping the old versions can remove files, which readers should not wait for.
-        let _previous = self.0.current.write().replace(current);
-        Ok(())
+        let previous = self.0.current.write().replace(current);
+        drop(previous);
+        self.spare_disk(&state)
     }
 
     /// Removes old history that is over the budget. Call it after each commit.

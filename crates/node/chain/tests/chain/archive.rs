@@ -117,6 +117,17 @@ fn an_archive_survives_pruning_restarts_and_a_restore() {
 }
 
 #[test]
+fn a_copy_that_fails_at_h_stops_no_block_and_is_made_later() {
+    let follower = Follower::at(H - 3);
+    let obstacle = follower.snapshots.path().join((H - 1).to_string());
+    fs::create_dir(&obstacle).and_then(|()| fs::write(obstacle.join("state"), "")).unwrap();
+    let data = follower.open();
+    advance(&data, LAST).unwrap();
+    assert!(!obstacle.exists());
+    follower.assert_archived(&data);
+}
+
+#[test]
 fn a_damaged_state_is_not_archived() {
     let follower = Follower::at(H - 2);
     let data = follower.open();

@@ -7,7 +7,7 @@ use stepwise_engine::State;
 use stepwise_fixtures::chain::{
     CHAIN, LAST, MIGRATING, Machine, RUNTIMES, advance, assert_state, honest, peer, peers, simulate,
 };
-use stepwise_state::Range;
+use stepwise_state::{Disk, Range};
 use stepwise_types::{Genesis, Hash};
 use tempfile::TempDir;
 
@@ -121,4 +121,19 @@ fn a_state_that_over_a_third_offer_needs_no_room_beside_ours() {
         assert!(matches!(of([&ahead, &ahead, &level]).secure(&data, 5, &|_| {}).await, Ok(Supply::Offered)));
     });
     advance(&data, 5).unwrap();
+}
+
+#[test]
+fn a_disk_that_is_short_in_a_migration_keeps_no_file_of_an_earlier_state() {
+    for (free, keeps_files) in [(100 << 20, false), (4 << 30, true)] {
+        let machine = Machine::at(MIGRATING - 2);
+        let (data, disk) = (machine.open().unwrap(), &machine.state);
+        disk.set_capacity(Some(disk.used_bytes() + free));
+        let kept = |height| {
+            advance(&data, height).unwrap();
+            disk.sync().unwrap();
+            data.store().unwrap().reclaimable_bytes() + disk.removed_but_open_bytes()
+        };
+        assert_eq!((MIGRATING - 1..MIGRATING + 3).map(kept).sum::<u64>() > 0, keeps_files);
+    }
 }

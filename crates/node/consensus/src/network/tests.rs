@@ -14,6 +14,18 @@ fn a_replayed_greeting_keeps_no_validator_out() {
 
 #[test]
 fn no_flood_from_other_subnets_ends_a_handshake_from_a_validators_address() {
+    assert_eq!(handshakes_that_outlast_a_flood(), [true, false]);
+}
+
+/// As from behind another router. Until the handshake ends, nothing tells it from a stranger.
+#[test]
+#[should_panic(expected = "known issue: k01-replayed-greeting")]
+fn known_issue_no_flood_ends_the_handshake_of_a_validator_that_calls_from_an_unlisted_address() {
+    assert!(handshakes_that_outlast_a_flood()[1], "known issue: k01-replayed-greeting");
+}
+
+/// Whether one from a validator's listed address does, and one from any other.
+fn handshakes_that_outlast_a_flood() -> Vec<bool> {
     use commonware_runtime::Stream as _;
     let (keys, genesis) = founded(4);
     sim::run(1, |sim| async move {
@@ -37,10 +49,12 @@ fn no_flood_from_other_subnets_ends_a_handshake_from_a_validators_address() {
                 flood.push(host.context().unwrap().dial(target).await.unwrap());
             }
         }
-        for ((_, stream), stays) in early.iter_mut().zip([true, false]) {
-            assert_eq!(sim.host().timeout(moment, stream.recv(1)).await.is_none(), stays);
+        let mut stay = Vec::new();
+        for (_, stream) in &mut early {
+            stay.push(sim.host().timeout(moment, stream.recv(1)).await.is_none());
         }
-    });
+        stay
+    })
 }
 
 /// Three validators dial while strangers do, who are silent unless they replay a fourth one's greeting.

@@ -1,5 +1,6 @@
 //! A validator among the others: its seat in each term, its peers, its readiness for changes, and its leave to stop.
 
+mod disk;
 mod laggards;
 mod leave;
 mod mesh;

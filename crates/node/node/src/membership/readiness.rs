@@ -2,8 +2,9 @@
 
 use super::leave::Leave;
 use crate::{
+    blocks::Jobs,
     chain::Chain,
-    env::{Env, MIN_FREE_BYTES},
+    env::Env,
     life::Life,
     pool::Messages,
     priority::in_background,
@@ -11,9 +12,7 @@ use crate::{
     trials::{Trials, try_repair},
 };
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
-use stepwise_chain::Data;
-use stepwise_engine::{Fault, Pending, Scheduled, State, room_to_migrate};
-use stepwise_state::Range;
+use stepwise_engine::{Fault, Growth, Scheduled, State};
 use stepwise_trial::{Log, notice};
 use stepwise_types::{Epoch, Protocol, PublicKey, SecretKey, governance::Action, quorum};
 
@@ -22,6 +21,7 @@ pub struct Preparation {
     pub env: Arc<Env>,
     pub chain: Arc<Chain>,
     pub life: Arc<Life>,
+    pub jobs: Arc<Jobs>,
     pub protocols: Arc<Protocols>,
     pub messages: Arc<Messages>,
     pub leave: Arc<Leave>,
@@ -38,7 +38,7 @@ impl Preparation {
     async fn report(&self, identity: Option<&SecretKey>) -> Infallible {
         let mut heights = self.life.heights();
         let mut tried: Option<((u64, u64), Option<String>)> = None;
-        let mut growth = 0;
+        let mut growth = Growth::default();
         loop {
             // The node holds the sender, so this never fails.
             let _ = heights.changed().await;
@@ -78,12 +78,12 @@ impl Preparation {
                 let trial = self.env.blocking(&self.life, move |life| {
                     let trial = || match state.trial()? {
                         None => Ok((state.growth()?, try_repair(&state)?)),
-                        obstacle => Ok::<_, Fault>((0, obstacle)),
+                        obstacle => Ok::<_, Fault>((Growth::default(), obstacle)),
                     };
                     in_background(trial).map_err(|fault| life.refuse(fault))
                 });
-                let Ok((bytes, obstacle)) = trial.await else { continue };
-                growth = bytes;
+                let Ok((sampled, obstacle)) = trial.await else { continue };
+                growth = sampled;
                 tracing::info!(code = %pending.upgrade.code_hash, ?obstacle, "tried the authorized code");
                 tried = Some((subject, obstacle));
             }
@@ -96,7 +96,7 @@ impl Preparation {
                 };
                 let log = self.trials.log(&pending).unwrap_or_else(|| Log::new(&pending));
                 let obstacle = log.objection().or(obstacle.clone()).or(held);
-                let obstacle = obstacle.or_else(|| self.lack_of_room(&state, &pending, Some(growth)));
+                let obstacle = obstacle.or_else(|| self.disk_obstacle(&state, &pending, growth));
                 if obstacle.is_none() && !notice::is_time_to_report(&state, log.coverage) {
                     continue;
                 }
@@ -147,9 +147,7 @@ impl Preparation {
     pub async fn roster_obstacle(&self, state: &State, next: &Epoch, has_seat: bool) -> Option<String> {
         let lack = match has_seat {
             true => self.lack_of_protocol(state, next).await,
-            false => {
-                state.system().pending.as_ref().and_then(|pending| self.lack_of_room(state, pending, None))
-            }
+            false => self.newcomers_obstacle(state).await,
         };
         self.leave.leaving().or(lack)
     }
@@ -184,21 +182,6 @@ impl Preparation {
                 "{able} of the next roster stay and have said that they have {protocol}, and {needed} must"
             )
         })
-    }
-
-    /// A newcomer has not tried the code, and takes the ledger's `growth` for a quarter.
-    fn lack_of_room(&self, state: &State, pending: &Pending, growth: Option<u64>) -> Option<String> {
-        let ledger_bytes =
-            [Range::Headers, Range::Entries].map(|range| state.tree().totals(range).bytes).iter().sum();
-        let shared = self.life.shared_bytes();
-        let migration = room_to_migrate(ledger_bytes) + growth.unwrap_or(ledger_bytes / 4) + shared;
-        let needed =
-            MIN_FREE_BYTES + if pending.upgrade.layout == state.system().layout { 0 } else { migration };
-        let remedy = if shared > 0 { " while a snapshot shares its files" } else { "" };
-        // Staged work gives way, or takes the place of what it has converted.
-        let staged = self.chain.data().and_then(Data::store).map_or(0, |store| store.staged_bytes());
-        (self.env.free_bytes().saturating_add(staged) < needed)
-            .then(|| format!("its disk has less than the {} MiB free that it needs{remedy}", needed >> 20))
     }
 }
 

@@ -7,7 +7,7 @@ use super::{
 use crate::{
     blocks::{Commits, Warmth},
     chain::Chain,
-    env::{Env, MIN_FREE_BYTES},
+    env::Env,
     life::{Event, Life},
     recovery::Seals,
     sync::{Answerer, Opener},
@@ -15,7 +15,7 @@ use crate::{
 };
 use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 use stepwise_chain::{Data, Differences, Error, Peers, Result};
-use stepwise_engine::State;
+use stepwise_engine::{MIN_FREE_BYTES, State};
 use stepwise_lifecycle::Halt;
 use stepwise_state::Store;
 

@@ -53,9 +53,12 @@ impl Opener {
     }
 
     fn start_producer(&self, data: &Data, state: &State) {
-        let (store, most_bytes) =
-            (data.store().expect("it has a state"), self.env.storage.options.staging_bytes);
-        self.jobs.tell(Event::Start(state.clone(), Stager::keeping(store, state, most_bytes)));
+        let (store, options) = (data.store().expect("it has a state"), &self.env.storage.options);
+        let stager = Stager::keeping(store, state, options.staging_bytes);
+        if options.snapshots.is_some() {
+            stager.leave_room_for_copy();
+        }
+        self.jobs.tell(Event::Start(state.clone(), stager));
     }
 
     fn read_outcomes(&self, data: &Data, last: Height) -> Result<Outcomes> {

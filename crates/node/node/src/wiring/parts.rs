@@ -128,7 +128,7 @@ impl Parts {
         let laggards = part!(Laggards::new(env, life, voting));
         let leave = part!(Leave::new(env, chain, life, voting, protocols, laggards));
         let trials = part!(Trials::new(env, chain, life, jobs, coverages));
-        let preparation = part!(Preparation { env, chain, life, protocols, messages, leave, trials });
+        let preparation = part!(Preparation { env, chain, life, jobs, protocols, messages, leave, trials });
         let roster = part!(Roster { env, life, voting, messages, preparation });
         let cure = part!(Cure { env, life, clock, testifier });
         let seating = part!(Seating { env, life, voting, clock, pool, driver, files, testifier });

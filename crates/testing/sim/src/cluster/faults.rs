@@ -3,6 +3,7 @@
 use super::{BLOCK_TIME, Backup, Cluster, Folders};
 use std::{collections::BTreeMap, time::Duration};
 use stepwise_chain::Error;
+use stepwise_engine::{MigrationRoom, State};
 use stepwise_host::sim::{Choice, SignedVote};
 
 impl Cluster {
@@ -79,6 +80,13 @@ impl Cluster {
             (0..).step_by(97).take_while(|&offset| state.flip(&name, offset)).for_each(drop);
         }
         self.node(index).fault(Error::Damaged("a page is damaged".to_owned()));
+    }
+
+    /// Leaves a node the free disk that readiness asks of it in `state`, and so many bytes more.
+    pub fn leave_room(&self, index: usize, state: &State, more: i64) {
+        let room = MigrationRoom::of(state.tree(), state.growth().expect("the state is sound")).bytes();
+        let disk = &self.sites[index].folders.state;
+        disk.set_capacity(Some(disk.used_bytes() + room.saturating_add_signed(more)));
     }
 
     /// Takes an image of a machine's disks.

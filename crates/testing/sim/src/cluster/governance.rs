@@ -36,16 +36,27 @@ impl Cluster {
 
     /// The same with no ceiling on the sweep.
     pub async fn upgrade_at_full_pace(&self) -> Height {
-        self.authorize_with(V2.sound, false, Ceiling::default()).await
+        self.authorize_with(V2.sound, false, Ceiling::default(), 9).await
+    }
+
+    /// The same, so many blocks from now.
+    pub async fn upgrade_in(&self, blocks: Height) -> Height {
+        self.authorize_with(V2.sound, false, Ceiling::default(), blocks).await
     }
 
     /// Authorizes and uploads code that sweeps fifty items a block, and gives the enactment height.
     pub async fn authorize(&self, code: &[u8], skip_trial: bool) -> Height {
-        self.authorize_with(code, skip_trial, Ceiling { steps: None, items: Some(50) }).await
+        self.authorize_with(code, skip_trial, Ceiling { steps: None, items: Some(50) }, 9).await
     }
 
-    async fn authorize_with(&self, code: &[u8], skip_trial: bool, ceiling: Ceiling) -> Height {
-        let (node, height) = (self.node(0), self.height(0).unwrap() + 9);
+    async fn authorize_with(
+        &self,
+        code: &[u8],
+        skip_trial: bool,
+        ceiling: Ceiling,
+        blocks: Height,
+    ) -> Height {
+        let (node, height) = (self.node(0), self.height(0).unwrap() + blocks);
         let action =
             Action::Upgrade(Upgrade { ceiling, skip_trial, ..Upgrade::new(Hash::of(code), height, 2) });
         self.decide(action).await;

@@ -8,7 +8,7 @@ use stepwise_consensus::{App, Keys, Links, Network};
 use stepwise_host::sim::{DiskImage, Machine};
 use stepwise_node::{Node, Storage};
 use stepwise_signer::Mark;
-use stepwise_state::MemDisk;
+use stepwise_state::{MemDisk, Store};
 use stepwise_types::{Hash, PublicKey};
 use stepwise_witness::Owner;
 
@@ -156,6 +156,12 @@ impl Site {
     pub fn restore(&mut self, backup: &Backup) {
         self.machine.restore_disk(&backup.image);
         self.folders = backup.folders.copy();
+    }
+
+    /// The files of the work that it has saved, as far as no commit has used them.
+    pub fn staged_files(&self) -> Vec<String> {
+        let copy = Store::open_unchanged(Arc::new(self.folders.state.copy()));
+        copy.map(|store| store.staged_files()).unwrap_or_default()
     }
 
     /// The key by which validators know it.

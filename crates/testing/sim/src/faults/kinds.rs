@@ -33,6 +33,10 @@ pub enum Fault {
     Wipe,
     /// Bytes of the state or the history are damaged.
     FlippedBytes,
+    /// A byte of work that a node has staged and saved is damaged.
+    FlippedStagedByte,
+    /// A node has only the free disk that readiness asks for, from now on.
+    ExactRoom,
     /// A byte of the storage of consensus is damaged.
     FlippedVoteByte,
     /// The validators are split in two.
@@ -124,6 +128,8 @@ impl Fault {
             Self::Rollback => "rollbacks",
             Self::Wipe => "wipes",
             Self::FlippedBytes => "damaged disks",
+            Self::FlippedStagedByte => "tries to damage staged work",
+            Self::ExactRoom => "disks with just enough room",
             Self::FlippedVoteByte => "damaged vote disks",
             Self::Partition => "partitions",
             Self::Isolation => "isolations",

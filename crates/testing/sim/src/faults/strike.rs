@@ -108,6 +108,9 @@ impl Run {
                 self.restore(site, &Backup::default());
             }
             Fault::FlippedBytes => self.flip_bytes(site, time).await,
+            Fault::FlippedStagedByte => self.flip_staged_byte(site, time).await,
+            // The module and the ledger's own growth are not in that room.
+            Fault::ExactRoom => self.cluster.leave_room(site, &world.latest(), 4 << 20),
             Fault::FlippedVoteByte => self.flip_vote_byte(site, time).await,
             Fault::Partition => {
                 let (side, rest): (Vec<_>, Vec<_>) = validators.iter().partition(|_| world.one_in(2));
@@ -221,6 +224,24 @@ impl Run {
             if disk.flip(name, size.saturating_sub(1 + world.below(reach as usize) as u64)) {
                 watch.flipped.push(name.clone());
             }
+        }
+    }
+
+    /// It is no damage to the state, so it excuses one halt for that file, and no other.
+    async fn flip_staged_byte(&mut self, number: usize, time: Duration) {
+        let (world, names) = (self.world.clone(), self.cluster.sites[number].staged_files());
+        if names.is_empty() {
+            return;
+        }
+        let (disk, name) = (&self.cluster.sites[number].folders.state, &names[world.below(names.len())]);
+        let size = disk.open_read_only(name).and_then(|file| file.size()).unwrap_or(0);
+        if disk.flip(name, world.below(size.max(1) as usize) as u64) {
+            world.count("damaged staged files");
+            self.watches[number].rotten.insert(name.clone());
+        }
+        if world.one_in(2) {
+            self.kill(number).await;
+            self.impose(NOW..time, Effect::Off(number));
         }
     }
 

@@ -77,6 +77,8 @@ pub struct Watch {
     pub had_damage: bool,
     /// The files in which a byte was flipped since the process started.
     pub flipped: Vec<String>,
+    /// The staged files in which one was flipped, and that it has not halted for.
+    pub rotten: std::collections::BTreeSet<String>,
     pub had_damaged_votes: bool,
     /// Whether this process has had failing or damaged consensus storage, on which the library panics.
     pub may_panic: bool,
@@ -264,6 +266,7 @@ impl Watch {
             had_failing_disk: false,
             had_damage: false,
             flipped: Vec::new(),
+            rotten: Default::default(),
             had_damaged_votes: false,
             may_panic: false,
             height: 0,
@@ -383,12 +386,15 @@ impl Watch {
             }
             let Self { number, had_failing_disk, had_damage, .. } = *self;
             world.count("halts");
+            let is_cause =
+                |file: &String| matches!(halt, Halt::Fault { reason, .. } if reason.contains(file));
+            let rotten = Vec::from_iter(self.rotten.extract_if(.., is_cause));
             world.record.lock().stops.push(Stop {
                 site: number,
                 halt: halt.clone(),
                 had_failing_disk,
                 had_damage,
-                flipped: self.flipped.clone(),
+                flipped: [self.flipped.clone(), rotten].concat(),
                 has_empty_witness: !site.has_mark(),
             });
         }

@@ -348,6 +348,22 @@ fn old_blocks_from_a_late_peer_make_no_failing_validator_discard_its_vote_record
 }
 
 #[test]
+#[should_panic(expected = "known issue: known29-damaged-blocks-on-all")]
+fn known_issue_damaged_consensus_storage_ends_no_process() {
+    simulate(16, async |cluster| {
+        cluster.crash(3).await;
+        let machine = cluster.sites[3].machine.clone();
+        let mut image = machine.disk_image();
+        (0..500).for_each(|seed| image.damage(seed));
+        machine.restore_disk(&image);
+        machine.allow_panics(true);
+        cluster.start(3).await;
+        cluster.host().sleep(10 * BLOCK_TIME).await;
+        assert!(machine.is_running(), "known issue: known29-damaged-blocks-on-all");
+    });
+}
+
+#[test]
 fn ruined_consensus_storage_is_discarded_once_the_chain_moves_without_it() {
     simulate(16, async |cluster| {
         cluster.crash(3).await;

@@ -1,5 +1,6 @@
 //! A migration that is staged in the background, and adopted by blocks.
 
+mod disks;
 mod easing;
 mod expensive_steps;
 mod filing;

@@ -7,7 +7,7 @@ use indicatif::{DecimalBytes, HumanCount};
 use serde::Serialize;
 use std::{collections::BTreeSet, fmt, num::NonZeroU64, time::Duration};
 use stepwise_engine::{
-    State,
+    Growth, MigrationRoom, State,
     item::{Item, account_key},
 };
 use stepwise_state::{Range, Tree};
@@ -78,6 +78,8 @@ impl Demand {
 /// What an upgrade needs of a validator's disk.
 #[derive(Clone, Debug, Serialize)]
 pub struct DiskOutlook {
+    /// The free disk that every node needs for it, by the rule of a validator's readiness.
+    pub needed_bytes: u64,
     /// The room that keeps all its staged work, so that everything is converted before H.
     pub staged_bytes: u64,
     /// The random reads a second for the calls of the worst block, if no entry is in memory and nothing was converted before H.
@@ -102,11 +104,11 @@ pub struct OnDisk {
 }
 
 impl DiskOutlook {
-    /// `tree` is the ledger before H.
+    /// `tree` is the ledger before H, and `growth` what a validator would find it to grow by.
     pub(super) fn of(
         demands: &[Demand],
         staged_bytes: u64,
-        tree: &Tree,
+        (tree, growth): (&Tree, Growth),
         slot: Duration,
         disk: NamedDisk,
     ) -> Self {
@@ -115,6 +117,7 @@ impl DiskOutlook {
         let sizes =
             Sizes { headers: tree.totals(Range::Headers).bytes, ledger: ledger_bytes(tree), staged_bytes };
         Self {
+            needed_bytes: MigrationRoom::of(tree, growth).bytes(),
             staged_bytes,
             reads_per_second: most(|it| it.reads) as u64,
             read_bytes_per_second: most(|it| it.read_bytes) as u64,
@@ -170,7 +173,9 @@ impl OnDisk {
 
 impl fmt::Display for DiskOutlook {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [staged, bytes] = [self.staged_bytes, self.read_bytes_per_second].map(DecimalBytes);
+        let [needed, staged, bytes] =
+            [self.needed_bytes, self.staged_bytes, self.read_bytes_per_second].map(DecimalBytes);
+        writeln!(f, "               every node needs {needed} free")?;
         writeln!(f, "               {staged} more to convert everything before H")?;
         let reads = HumanCount(self.reads_per_second);
         writeln!(

@@ -224,7 +224,8 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let idle = pool.idle_traffic().filter(|_| options.rate > 0);
     let kinds = kinds.chain(idle.map(|it| (FAILING_TRAFFIC.into(), it)));
     let demands = Vec::from_iter(slots.iter().map(|slot| slot.demand));
-    let disk = DiskOutlook::of(&demands, peaks.staged_bytes, old.tree(), params.block_time(), options.disk);
+    let ledger = (old.tree(), before.growth()?);
+    let disk = DiskOutlook::of(&demands, peaks.staged_bytes, ledger, params.block_time(), options.disk);
     let kinds = kinds.chain(disk.problem().map(|it| (disk::SLOW_DISK.into(), it)));
     let crowded = fit.as_ref().and_then(|fit| fit.problem().or_else(|| fit::undrained(pool.backlog())));
     let kinds = kinds.chain(crowded.map(|it| (fit::OVER_CAPACITY.into(), it)));

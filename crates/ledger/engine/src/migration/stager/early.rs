@@ -1,10 +1,11 @@
 //! Staging before H: which upgrades get it, when, and how much of the disk it keeps.
 
-use super::{table::Table, work::RESERVE_BYTES};
-use crate::{
-    Cursor, Fault, Migration, State, System, Unfolded, Unit, migration::unit::Units, room_to_migrate,
+use super::{
+    table::Table,
+    work::{Work, left_to_migration},
 };
-use stepwise_state::{Range, Store, Tree};
+use crate::{Cursor, Fault, Migration, State, System, Unfolded, Unit, migration::unit::Units};
+use stepwise_state::{Range, Tree};
 use stepwise_types::{governance::Mode, limits::MAX_PARKED};
 use stepwise_vm::limits::NATIVE_STACK_BYTES;
 
@@ -69,12 +70,12 @@ impl State {
 }
 
 impl Room {
-    /// It leaves what the migration needs. Unless the operator has set the `most`, it also leaves half of the rest.
-    pub fn of(table: &Table, store: &Store, state: &State, most: Option<u64>) -> Result<Self, Fault> {
+    /// It leaves what the migration needs. Unless the operator has set a limit, it also leaves half of the rest.
+    pub fn of(work: &Work, state: &State) -> Result<Self, Fault> {
+        let (Work { table, store, copy_bytes, .. }, most) = (work, work.keeping.flatten());
         // The index takes no more than what it says does in memory.
         let (staged, held) = (table.seal().bytes() + table.memory(), store.held_bytes());
-        let ledger = [Range::Headers, Range::Entries].map(|range| state.tree().totals(range).bytes);
-        let needed = RESERVE_BYTES + room_to_migrate(ledger.iter().sum());
+        let needed = left_to_migration(state.tree()) + copy_bytes;
         let spare = store.free_bytes()?.saturating_add(staged + held).saturating_sub(needed);
         Ok(Self { allowed: most.map_or(spare / 2, |most| most.min(spare)), staged, held })
     }

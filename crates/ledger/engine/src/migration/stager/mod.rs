@@ -12,6 +12,7 @@ mod cached;
 mod census;
 mod correct;
 mod count;
+mod disk;
 mod early;
 mod frontier;
 mod job;
@@ -26,6 +27,7 @@ mod work;
 
 pub use cached::CacheRoom;
 pub(crate) use census::Census;
+pub use disk::Trouble;
 pub use early::Tried;
 pub(crate) use table::{Adopted, Table};
 
@@ -62,6 +64,8 @@ struct Shared {
     levelled_soon: AtomicU32,
     /// Whether the last piece was one of the census.
     has_just_counted: AtomicBool,
+    leaves_room_for_copy: AtomicBool,
+    trouble: Mutex<Option<Trouble>>,
 }
 
 /// The tables that others may read. Blocks read nothing else here, so they never wait for the stager.
@@ -134,6 +138,8 @@ impl Stager {
             rate: AtomicU32::new(u32::MAX),
             levelled_soon: AtomicU32::new(0),
             has_just_counted: AtomicBool::new(false),
+            leaves_room_for_copy: AtomicBool::new(false),
+            trouble: Mutex::default(),
         }))
     }
 
@@ -144,6 +150,12 @@ impl Stager {
     /// `give_way` is called about every millisecond and before every write, and may block. A fault costs
     /// only the work in the files that it has spoiled, and the node can go on.
     pub fn work(&self, state: &State, give_way: &(dyn Fn() + Sync)) -> Result<Worked, Fault> {
+        let worked = self.next_piece(state, give_way);
+        self.0.note_outcome(state.height(), &worked);
+        worked
+    }
+
+    fn next_piece(&self, state: &State, give_way: &(dyn Fn() + Sync)) -> Result<Worked, Fault> {
         let (Shared { store, shelf, keeping, .. }, mut held) = (&*self.0, self.0.work.lock());
         // The node stops at a block whose protocol it lacks.
         let Ok(system) = state.next_system() else { return Ok(Worked::Idle) };
@@ -152,7 +164,7 @@ impl Stager {
         let terms = Terms::of(&system, state.params().step_weight);
         held.take_if(|work| work.table.terms != terms);
         if terms.is_none() || shelf.published.load().terms != terms {
-            [&shelf.published, &shelf.saved].iter().for_each(|table| table.store(Arc::default()));
+            shelf.clear();
             keeping.map_or(Ok(()), |_| store.forget_saved())?;
         }
         self.note_commit(state);
@@ -176,12 +188,16 @@ impl Stager {
         {
             return Ok(counted);
         }
+        if !self.0.make_room(state, &mut held)? {
+            return Ok(count()?.unwrap_or(Worked::Idle));
+        }
         let start = || Work::new(store, Table { terms, ..Table::clone(&shelf.published.load()) });
         let mut work = held.take().map_or_else(start, Ok)?;
         work.keeping = keeping.filter(|_| system.rules().ends_chunks_at_keys);
         let is_unlocked = state.system().pending.as_ref().is_some_and(|it| state.height() < it.deadline);
         work.tried = self.0.tried.load_full().filter(|_| is_unlocked);
         (work.is_awaited, work.owed) = (is_awaited, owed);
+        work.copy_bytes = if self.0.leaves_room_for_copy.load(Relaxed) { store.disk_bytes() } else { 0 };
         work.table.cache = *self.0.cache.lock();
         work.table.rate = Some(self.0.rate.load(Relaxed)).filter(|rate| *rate < u32::MAX);
         (work.piece_steps, work.block_waits) =
@@ -286,7 +302,7 @@ impl Stager {
     }
 
     /// Says whether a block waits for its steps to be staged. They then go before the census, and before giants that nobody waits for.
-    /// No lack of room holds up those that are owed.
+    /// Only a disk that is all but full holds up those that are owed.
     pub fn set_awaited(&self, is_awaited: bool) {
         self.0.is_awaited.store(is_awaited, Relaxed);
     }

@@ -10,16 +10,17 @@ use super::{
     retry::StagedRetry,
     stretch::{Converted, Stretch},
     table::Table,
-    work::{RESERVE_BYTES, Work},
+    work::{RESERVE_BYTES, Work, left_to_migration},
 };
 use crate::{
     Cursor, Fault, Migration, State,
     item::{Item, account_key},
     migration::fold::Bookmark,
+    migration::room::ledger_bytes,
     migration::unit::{Sums, Units, stored},
     records,
     registers::Filing,
-    room_to_migrate, weight,
+    weight,
 };
 use rayon::prelude::*;
 use std::sync::Arc;
@@ -101,7 +102,7 @@ impl Piece<'_> {
             });
             for (&index, fresh) in batch.iter().zip(fresh.collect::<Vec<Result<_, Fault>>>()) {
                 // If the fault was not in the stretch's files or its base's, converting it anew meets that too.
-                match fresh.inspect_err(|fault| self.work.store.reread_staged_file(&fault.to_string())) {
+                match fresh {
                     Ok(Some(fresh)) => {
                         if self.work.table.cold().contains(&index) || left > 0 && fresh.redone() > 0 {
                             self.touch(&fresh);
@@ -258,13 +259,13 @@ impl Piece<'_> {
         let (free, least) = (self.work.spool.free_bytes()?, lookahead_bytes(&self.base));
         // An account in demand goes before work that is staged already.
         let is_small = ahead.bytes < least && table.bytes() < 2 * least;
-        let reserve = if is_small { 0 } else { room_to_migrate(ledger_bytes(&self.base)) + table.bytes() };
+        let reserve = if is_small { RESERVE_BYTES } else { left_to_migration(&self.base) + table.bytes() };
         let has_memory = table.memory() < MEMORY_BYTES || matches!(ahead.gap, Some(Gap::Turn { .. }));
         // A near gap goes before all that is staged behind it.
         let is_near = ahead.bytes < least
             && matches!(&ahead.gap, Some(Gap::Stretch(cursor))
             if cursor.position().is_some_and(|(range, key)| table.passed(range, key) < table.stretches.len()));
-        Ok(is_wanted && free > RESERVE_BYTES && (is_near || has_memory && free > RESERVE_BYTES + reserve))
+        Ok(is_wanted && free > RESERVE_BYTES && (is_near || has_memory && free > reserve))
     }
 
     fn stretch(&mut self, range: Range, from: &[u8], most_weight: u64) -> Result<(), Fault> {
@@ -457,8 +458,4 @@ pub(super) fn giants(state: &State, base: &Tree, migration: &Migration) -> Resul
 
 fn lookahead_bytes(tree: &Tree) -> u64 {
     (ledger_bytes(tree) / LOOKAHEAD_PART).max(LEAST_LOOKAHEAD_BYTES)
-}
-
-pub(super) fn ledger_bytes(tree: &Tree) -> u64 {
-    tree.totals(Range::Headers).bytes + tree.totals(Range::Entries).bytes
 }

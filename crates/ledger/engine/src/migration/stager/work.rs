@@ -5,22 +5,28 @@ use super::{
     count::Counting,
     early::{Room, Tried},
     job::{Lead, Turns},
-    piece::{Piece, giants, ledger_bytes},
+    piece::{Piece, giants},
     stretch::{Converted, GROUPS_PER_STEP_OF_CHUNK},
     table::Table,
 };
 use crate::{
-    Fault, Migration, State,
+    Fault, Growth, MIN_FREE_BYTES, Migration, MigrationRoom, State,
     item::account_key,
+    migration::room::ledger_bytes,
     migration::unit::{Unit, Units},
-    records, room_to_migrate,
+    records,
 };
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::{Base, Range, Spool, Store, Tree};
-use stepwise_types::{Height, Phase};
+use stepwise_types::{Height, Phase, limits::most_rewritten_bytes};
 
 /// It leaves this much of the device to the commits.
 pub(super) const RESERVE_BYTES: u64 = 512 << 20;
+
+/// What it leaves free unless it is near the cursor. What the ledger grows by is in the staged work itself.
+pub(super) fn left_to_migration(tree: &Tree) -> u64 {
+    RESERVE_BYTES - MIN_FREE_BYTES + MigrationRoom::of(tree, Growth::default()).bytes()
+}
 
 pub(super) struct Work {
     pub store: Store,
@@ -40,6 +46,8 @@ pub(super) struct Work {
     pub is_published: bool,
     /// Whether it saves its table, and the most that it keeps before H.
     pub keeping: Option<Option<u64>>,
+    /// What it leaves before H for an audit's copy of the state.
+    pub copy_bytes: u64,
     /// The weight of the work since the last save, unless nothing has changed. And what that save wrote.
     pub unsaved: Option<u64>,
     pub index_bytes: u64,
@@ -74,6 +82,7 @@ impl Work {
             tried: None,
             is_published: false,
             keeping: None,
+            copy_bytes: 0,
             unsaved: Some(0),
             index_bytes: 0,
             base: None,
@@ -111,14 +120,13 @@ impl Work {
         let Some((height, held)) = self.base.clone().filter(|(height, _)| *height == state.height()) else {
             return Ok(Worked::Idle);
         };
-        let room = (left > 0)
-            .then(|| Room::of(&self.table, &self.store, state, self.keeping.flatten()))
-            .transpose()?;
-        self.shed(room.as_ref().filter(|_| is_new).map_or(0, Room::excess));
-        let is_pressed = match &room {
-            Some(room) => room.is_pressed(),
-            None => self.store.free_bytes()? < RESERVE_BYTES + room_to_migrate(ledger_bytes(held.tree())),
-        };
+        let room = (left > 0).then(|| Room::of(self, state)).transpose()?;
+        let free = self.store.free_bytes()?;
+        if is_new {
+            self.shed(room.as_ref().map_or_else(|| self.excess(held.tree(), free), Room::excess));
+        }
+        let is_pressed =
+            room.as_ref().map_or_else(|| free < left_to_migration(held.tree()), Room::is_pressed);
         let due = if is_pressed { self.table.stale(height) } else { self.table.due(height, left) };
         let group_weight =
             if self.keeping.is_some() { units.step_weight / GROUPS_PER_STEP_OF_CHUNK } else { 0 };
@@ -131,6 +139,8 @@ impl Work {
             && !piece.stage(state, migration)?;
         let is_levelling = match due.is_empty() {
             _ if has_staged => false,
+            // Stretches may be due after every block, and the count's base holds a whole ledger meanwhile.
+            false if is_pressed && left == 0 && piece.level_count(migration, left)? => true,
             false => piece.level(state.tree(), &due, left).map(|()| true)?,
             true => piece.level_count(migration, left)?,
         };
@@ -192,6 +202,12 @@ impl Work {
         self.shadows.clear();
         self.lead = Lead::default();
         Ok(())
+    }
+
+    /// What must go from H on: once commits have used up half of their reserve, half of all beyond the next chunk.
+    fn excess(&self, tree: &Tree, free: u64) -> u64 {
+        let beyond = self.table.bytes().saturating_sub(most_rewritten_bytes(ledger_bytes(tree)));
+        if free < RESERVE_BYTES / 2 { beyond / 2 } else { 0 }
     }
 
     /// Drops the last stretches, until they have taken so many bytes.

@@ -1,6 +1,6 @@
 //! Keeping a base, and making the state before a migration from it. All of this runs beside the node's commits.
 
-use super::{folder, header_of, heights, make_room_for, owed, set_aside};
+use super::{check_room, folder, header_of, heights, make_room_for, owed, set_aside};
 use crate::{Data, Error, HistoryArchive, Result, Snapshot, disks::committed_state, snapshot::Writer};
 use std::{fs, path::Path};
 use stepwise_engine::State;
@@ -127,9 +127,28 @@ impl Data {
         unless_damaged(dir, height, opened.and_then(|snapshot| snapshot.check(&|_| {}).map(|()| snapshot)))
     }
 
+    /// Adds the snapshot that `finish` makes of a checked copy of `source`. A failure leaves nothing.
+    fn add(&self, dir: &Path, source: &Store, finish: impl FnOnce(Writer) -> Result<()>) -> Result<()> {
+        let unfinished = dir.join(UNFINISHED);
+        let clear = || if unfinished.exists() { fs::remove_dir_all(&unfinished) } else { Ok(()) };
+        clear()?;
+        // A full disk would stop the node. It keeps no state meanwhile, since that would keep old files.
+        self.current().and_then(|it| check_room(dir, source.disk_bytes(), (&it.state, &it.store)))?;
+        let added = Writer::checked_copy(&unfinished, source).and_then(finish).and_then(|()| {
+            let header = crate::Disks::peek(&unfinished)?.1;
+            if make_room_for(dir, &header)? {
+                Writer::replace(&folder(dir, header.height), &unfinished)?;
+            }
+            tracing::info!(height = header.height, "archived a snapshot");
+            Ok(OsDisk::new(dir).sync()?)
+        });
+        clear()?;
+        added
+    }
+
     /// Adds a snapshot of the node's own state.
     fn copy_present(&self, dir: &Path, store: &Store) -> Result<()> {
-        add(dir, store, |copy| {
+        self.add(dir, store, |copy| {
             let ((tree, header), history) = (committed_state(copy.store())?, self.whole_history());
             let state = history.open_state(self.runtimes(), tree, header)?;
             let sealed = history.sealed_from(state.height())?;
@@ -141,7 +160,7 @@ impl Data {
     fn replay_from(&self, dir: &Path, base: &Snapshot, height: Height) -> Result<()> {
         let (history, start) = (self.whole_history(), base.state().height());
         tracing::warn!(height, start, "making the state before the migration from an earlier snapshot");
-        add(dir, base.store(), |copy| {
+        self.add(dir, base.store(), |copy| {
             let (store, mut state) = (copy.store(), base.state_in(copy.store(), self.genesis())?);
             for height in start + 1..=height {
                 let lacked = || Error::Retry(format!("the archive lacks block {height}"));
@@ -173,26 +192,4 @@ fn unless_damaged(dir: &Path, height: Height, opened: Result<Snapshot>) -> Resul
         }
         opened => opened.map(Some),
     }
-}
-
-/// Adds the snapshot that `finish` makes of a checked copy of `source`. A failure leaves nothing.
-fn add(dir: &Path, source: &Store, finish: impl FnOnce(Writer) -> Result<()>) -> Result<()> {
-    let unfinished = dir.join(UNFINISHED);
-    let clear = || if unfinished.exists() { fs::remove_dir_all(&unfinished) } else { Ok(()) };
-    clear()?;
-    // A full disk would stop the node, and so would one that cannot hold the next migration's snapshot.
-    let (needed, disk) = (2 * source.disk_bytes(), OsDisk::new(dir));
-    if disk.free_bytes()? < needed {
-        return Err(Error::Retry(format!("{} needs {} MB free", dir.display(), needed.div_ceil(1_000_000))));
-    }
-    let added = Writer::checked_copy(&unfinished, source).and_then(finish).and_then(|()| {
-        let header = crate::Disks::peek(&unfinished)?.1;
-        if make_room_for(dir, &header)? {
-            Writer::replace(&folder(dir, header.height), &unfinished)?;
-        }
-        tracing::info!(height = header.height, "archived a snapshot");
-        Ok(disk.sync()?)
-    });
-    clear()?;
-    added
 }

@@ -9,15 +9,15 @@ mod owed;
 
 use super::Current;
 use crate::{
-    Disks, Epochs, History, Result,
+    Disks, Epochs, Error, History, Result,
     snapshot::{Writer, is_finished},
 };
 use std::{
     fs,
     path::{Path, PathBuf},
 };
-use stepwise_engine::State;
-use stepwise_state::OsDisk;
+use stepwise_engine::{MIN_FREE_BYTES, MigrationRoom, State};
+use stepwise_state::{Disk, OsDisk, Store};
 use stepwise_trust::Term;
 use stepwise_types::{Header, Height};
 
@@ -56,8 +56,7 @@ impl Snapshots {
         let Current { state, store, .. } = present;
         if state.system().layout != child.system().layout && make_room_for(&self.dir, state.header())? {
             tracing::info!(height = state.height(), "archiving the state before the migration");
-            self.unsealed =
-                Some((Writer::checked_copy(&folder(&self.dir, state.height()), store)?, state.clone()));
+            self.unsealed = self.copy(state, store)?.map(|copy| (copy, state.clone()));
         }
         let Some((copy, state)) = self.unsealed.take() else { return Ok(()) };
         // A restore or a state sync has come between.
@@ -72,6 +71,31 @@ impl Snapshots {
         }
         Ok(())
     }
+
+    /// Copies the state, unless the disk cannot take that. A base then gives it later. Only damage to the state is an error.
+    fn copy(&self, state: &State, store: &Store) -> Result<Option<Writer>> {
+        let folder = folder(&self.dir, state.height());
+        match check_room(&self.dir, store.disk_bytes(), (state, store))
+            .and_then(|()| Writer::checked_copy(&folder, store))
+        {
+            Err(error) if !matches!(error, Error::Damaged(_)) => {
+                tracing::error!(%error, "the state before the migration cannot be archived now");
+                let _ = fs::remove_dir_all(folder);
+                Ok(None)
+            }
+            copied => copied.map(Some),
+        }
+    }
+}
+
+/// Refuses so many more bytes in `dir`, if they would take the room that the node needs for a pending or open migration.
+fn check_room(dir: &Path, bytes: u64, (state, store): (&State, &Store)) -> Result<()> {
+    let room = MigrationRoom::of(state.tree(), state.growth()?).bytes();
+    let needed = bytes + room.saturating_sub(store.staged_bytes()).max(MIN_FREE_BYTES);
+    if OsDisk::new(dir).free_bytes()? < needed {
+        return Err(Error::Retry(format!("{} needs {} MB free", dir.display(), needed.div_ceil(1_000_000))));
+    }
+    Ok(())
 }
 
 fn folder(dir: &Path, height: Height) -> PathBuf {
