@@ -111,6 +111,23 @@ fn a_scratch_store_predicts_no_packed_page_again_to_commit_it() {
 }
 
 #[test]
+fn a_scratch_store_predicts_a_page_once_for_reads_in_a_row() {
+    let base = filled(Arc::new(MemDisk::new()), Range::Headers, 5000, 100);
+    let scratch = Scratch::new(Arc::new(MemDisk::new()), None, Writing::Least).unwrap();
+    let predictor = Arc::new(Counted(Inverted(base.latest().0), AtomicUsize::new(0)));
+    scratch.predict_by(predictor.clone()).unwrap();
+    let items = predictor.items(Range::Headers, &[], usize::MAX).unwrap();
+    let tree = scratch.store.empty().insert_bulk(Range::Headers, &items).unwrap();
+    scratch.store.commit(&tree, &[]).unwrap();
+    let (stored, before) = (scratch.store.latest().0.detached().unwrap(), predictor.1.load(Relaxed));
+    for (key, value) in items.iter() {
+        assert_eq!(stored.get(Range::Headers, key).unwrap().as_deref(), Some(value));
+    }
+    let predictions = predictor.1.load(Relaxed) - before;
+    assert!((1..items.len() / 10).contains(&predictions), "{predictions}");
+}
+
+#[test]
 fn stores_that_share_a_snapshots_files_change_neither_it_nor_each_other() {
     let root = tempfile::tempdir().unwrap();
     let disk = |name: &str| Arc::new(OsDisk::create_folder(root.path().join(name)).unwrap());

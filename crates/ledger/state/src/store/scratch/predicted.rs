@@ -1,6 +1,15 @@
 //! A segment of pages that are kept [packed](super::packing).
 
-use std::{collections::BTreeMap, io, ops::Range as Span, sync::Arc};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, VecDeque},
+    io,
+    ops::Range as Span,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use parking_lot::RwLock;
 use rayon::prelude::*;
@@ -14,7 +23,22 @@ use crate::{DiskFile, Range};
 /// The pages that one thread packs at once.
 const PAGES_TOGETHER: usize = 64;
 
+/// A thread remembers so many reads of up to so many bytes. Scheduled calls run one by one, and each reads the page
+/// of the one before it. Making that again would convert all its records for every call.
+const REMEMBERED_READS: usize = 8;
+const REMEMBERED_BYTES: usize = 128 << 10;
+
+/// A file's number, its version and an offset.
+type Place = [u64; 3];
+
+thread_local! {
+    /// The latest first.
+    static READ_LAST: RefCell<VecDeque<(Place, Vec<u8>)>> = RefCell::default();
+}
+
 pub struct Predicted {
+    /// No other in this process has it.
+    number: u64,
     /// Has the pages that are not packed yet, each in its own place.
     whole: Arc<dyn DiskFile>,
     packed: Arc<dyn DiskFile>,
@@ -48,7 +72,16 @@ impl Predicted {
         predictor: Arc<dyn Predictor>,
         writing: Writing,
     ) -> Self {
-        Self { whole, packed, range, predictor, writing, index: RwLock::default() }
+        static MADE: AtomicU64 = AtomicU64::new(0);
+        Self {
+            number: MADE.fetch_add(1, Relaxed),
+            whole,
+            packed,
+            range,
+            predictor,
+            writing,
+            index: RwLock::default(),
+        }
     }
 
     pub fn whole_bytes(&self) -> u64 {
@@ -88,26 +121,7 @@ impl Predicted {
         self.packed.write_at(first, &all)
     }
 
-    fn guesses(&self) -> Guesses<'_> {
-        Guesses::new(&*self.predictor, self.range)
-    }
-}
-
-impl DiskFile for Predicted {
-    fn size(&self) -> io::Result<u64> {
-        Ok(self
-            .index
-            .read()
-            .extents
-            .last_key_value()
-            .map_or(0, |(start, last)| start + u64::from(last.length)))
-    }
-
-    fn version(&self) -> io::Result<u64> {
-        Ok(self.index.read().writes)
-    }
-
-    fn read_at(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+    fn make_again(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
         let mut guesses = self.guesses();
         while !buffer.is_empty() {
             let found = self
@@ -131,6 +145,44 @@ impl DiskFile for Predicted {
             }
             offset += part.len() as u64;
         }
+        Ok(())
+    }
+
+    fn guesses(&self) -> Guesses<'_> {
+        Guesses::new(&*self.predictor, self.range)
+    }
+}
+
+impl DiskFile for Predicted {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self
+            .index
+            .read()
+            .extents
+            .last_key_value()
+            .map_or(0, |(start, last)| start + u64::from(last.length)))
+    }
+
+    fn version(&self) -> io::Result<u64> {
+        Ok(self.index.read().writes)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if buffer.len() > REMEMBERED_BYTES {
+            return self.make_again(offset, buffer);
+        }
+        let place = [self.number, self.version()?, offset];
+        let known = READ_LAST.with_borrow_mut(|reads| {
+            reads.remove(reads.iter().position(|(at, bytes)| *at == place && bytes.len() == buffer.len())?)
+        });
+        match &known {
+            Some((_, bytes)) => buffer.copy_from_slice(bytes),
+            None => self.make_again(offset, buffer)?,
+        }
+        READ_LAST.with_borrow_mut(|reads| {
+            reads.push_front(known.unwrap_or_else(|| (place, buffer.to_vec())));
+            reads.truncate(REMEMBERED_READS);
+        });
         Ok(())
     }
 
