@@ -23,38 +23,72 @@ impl Upgrade {
         }
     }
 
-    /// The same for a part of a fold, with its old header. That shows the fields of the entries which it pairs, and
-    /// nothing about the account as a whole.
+    /// The same for a part of a fold: some entries of the `whole` old account, and those that they became. Gives how
+    /// many of these are added.
     pub fn compare_entries(
         &self,
         account: &str,
-        old: &[Item],
-        new: &[Item],
+        whole: Items,
+        [old, new]: [&[Item]; 2],
         report: &mut dyn FnMut(Problem),
-    ) {
-        if self.compiled.as_ref().and_then(|it| it.entries(account, old.into(), new.into())).is_none() {
-            self.interpret_entries(account, old.into(), new.into(), report);
+    ) -> u64 {
+        match self.compiled.as_ref().and_then(|it| it.entries(account, whole, old.into(), new.into())) {
+            Some(added) => added as u64,
+            None => self.interpret_part(account, whole, old.into(), new.into(), report),
         }
     }
 
-    pub(crate) fn interpret_entries(&self, account: &str, old: Items, new: Items, report: &mut Report) {
-        self.interpret(account, old, new, &mut |problem| {
-            if problem.kind.starts_with("entry.") || problem.kind == "entry" {
-                report(problem);
-            }
-        });
+    /// Ends the comparison of a fold in parts, which have `added` so many entries.
+    pub fn compare_header(
+        &self,
+        account: &str,
+        whole: Items,
+        new: Item,
+        added: u64,
+        report: &mut dyn FnMut(Problem),
+    ) {
+        let old = whole.split_header().0;
+        self.interpret_part(account, whole, old.as_slice().into(), (&[new]).into(), report);
+        self.check_added_count(account, whole, added, report);
+    }
+
+    /// The key that is declared for the successor of an old entry. It has none if it cannot be read.
+    pub fn successor_key(&self, account: &str, header: Option<Item>, entry: Item) -> Option<Vec<u8>> {
+        let names = self.names_of(account, header.as_slice().into());
+        let old = self.old.decode(account, entry).ok()?;
+        let own = [("old", old), ("key", Value::Bytes(entry.key?.into()))];
+        match self.entries.key.as_ref().map(|key| key.evaluate(&Scope::new(&names).with(&own))) {
+            None => entry.key.map(Vec::from),
+            Some(Ok(Value::Bytes(key))) => Some(key.into()),
+            Some(_) => None,
+        }
     }
 
     pub(crate) fn interpret(&self, account: &str, old: Items, new: Items, report: &mut Report) {
-        let (header, entries) = old.split_header();
-        let is_whole = header.is_some() && Root::of(account, None) == Some(Root::Header);
+        let added = self.interpret_part(account, old, old, new, report);
+        self.check_added_count(account, old, added, report);
+    }
+
+    /// What a declaration may name of an old account.
+    fn names_of<'a>(&'a self, account: &'a str, whole: Items<'a>) -> Vec<(&'static str, Value<'a>)> {
+        let (header, entries) = whole.split_header();
         let header =
             header.and_then(|header| self.old.decode(account, header).ok()).map(|it| ("old_header", it));
         let entries = ("old_entries", Value::Entries(&self.old.schema.entry, entries));
-        let whole = Vec::from_iter(
-            header.into_iter().chain([entries, ("id", Value::Bytes(account.as_bytes().into()))]),
-        );
-        let (scope, mut is_paired) = (Scope::new(&whole), vec![false; new.len()]);
+        Vec::from_iter(header.into_iter().chain([entries, ("id", Value::Bytes(account.as_bytes().into()))]))
+    }
+
+    /// Compares some records of the `whole` old account, and gives the number of new ones that are declared as added.
+    pub(crate) fn interpret_part(
+        &self,
+        account: &str,
+        whole: Items,
+        old: Items,
+        new: Items,
+        report: &mut Report,
+    ) -> u64 {
+        let names = self.names_of(account, whole);
+        let (scope, mut is_paired) = (Scope::new(&names), vec![false; new.len()]);
         old.for_each(|was| {
             let Some(root) = Root::of(account, was.key) else { return };
             let report = &mut |problem: Problem| report(problem.at(was.key));
@@ -73,7 +107,13 @@ impl Upgrade {
         (0..new.len())
             .filter(|index| !is_paired[*index])
             .for_each(|index| _ = new.with(index, &mut check_added));
-        if is_whole {
+        added
+    }
+
+    fn check_added_count(&self, account: &str, whole: Items, added: u64, report: &mut Report) {
+        if whole.split_header().0.is_some() && Root::of(account, None) == Some(Root::Header) {
+            let names = self.names_of(account, whole);
+            let scope = Scope::new(&names);
             let declared = self.entries.added_count.as_ref().map(|count| count.evaluate(&scope));
             let reason = match declared.unwrap_or(Ok(Value::Number(0.into()))) {
                 Ok(declared) if declared == Value::Number(added.into()) => return,

@@ -228,7 +228,7 @@ pub(crate) fn with_keys(json: &str) -> String {
 }
 
 /// Whether `whole` equals `part`, but for fields that `part` leaves out. Later versions may add fields to an answer.
-pub(crate) fn includes(whole: &Json, part: &Json) -> bool {
+pub fn includes(whole: &Json, part: &Json) -> bool {
     match (whole, part) {
         (Json::Object(whole), Json::Object(part)) => {
             part.iter().all(|(name, part)| whole.get(name).is_some_and(|whole| includes(whole, part)))

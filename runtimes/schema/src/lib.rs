@@ -13,6 +13,7 @@ mod description;
 mod example;
 mod expectations;
 mod expression;
+mod gains;
 mod items;
 #[cfg(feature = "native")]
 mod native;
@@ -30,8 +31,10 @@ mod vary;
 mod verdict;
 
 pub use description::{Description, Schema};
+pub use example::includes;
 pub use example::{Module, Records, TRAPPED};
 pub use expectations::Expectations;
+pub use gains::{ROWS, gained_fields, given_fields};
 pub use items::{Entries, Items};
 #[cfg(feature = "native")]
 pub use native::check_upgrade;

@@ -5,8 +5,11 @@ use crate::example::{Shown, TRAPPED, includes, paired};
 use crate::expectations::Step;
 use crate::probes::probes;
 use crate::vary::at_thresholds;
-use crate::{CORRECT, Problem, Records, Subject, Upgrade, changed_outcome, is_trap, is_within};
+use crate::{
+    CORRECT, Problem, Records, Subject, Upgrade, changed_outcome, gained_fields, is_trap, is_within,
+};
 use serde_json::Value as Json;
+use std::collections::BTreeSet;
 use stepwise_abi::Block;
 
 pub(crate) struct Replay<'a> {
@@ -14,6 +17,8 @@ pub(crate) struct Replay<'a> {
     pub new: Subject<'a>,
     pub upgrade: &'a Upgrade,
     pub found: &'a mut Vec<Problem>,
+    /// The paths in the old module's answers to its examples.
+    pub given: BTreeSet<String>,
 }
 
 impl Replay<'_> {
@@ -32,6 +37,7 @@ impl Replay<'_> {
             }
             spans.push(start..shown.steps.len());
         }
+        self.given.clone_from(&shown.answers[0]);
         for state in &shown.states {
             let own = shown.steps.iter().filter(|(before, ..)| before == state);
             let own = Vec::from_iter(
@@ -122,7 +128,14 @@ impl Replay<'_> {
                 let other = |field| {
                     (format!("{kind}.writes.{field}"), format!("leaves another `{field}` than it did"))
                 };
-                self.unlike(&old, &new).into_iter().map(other).collect()
+                let gained =
+                    gained_fields(&kind, was, is).into_iter().filter(|it| self.given.contains(&it.0));
+                let gained = gained.map(|(path, value)| {
+                    // The tools that compare a ledger name the query and its outermost field.
+                    let names = Vec::from_iter(path.split(['.', '[', ']']).filter(|it| !it.is_empty()));
+                    (names[1..3].join("."), format!("gave no `{}` and gives {value}", names[2..].join(".")))
+                });
+                self.unlike(&old, &new).into_iter().map(other).chain(gained).collect()
             }
             [Ok(was), Ok(is)] => vec![(kind, format!("gave {was} and gives {is}"))],
             [Err(was), _] if is_trap(was) => Vec::new(),

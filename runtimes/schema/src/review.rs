@@ -78,7 +78,8 @@ impl Review {
         if let Some((old, upgrade)) = old.zip(upgrade) {
             review.undeclared.clone_from(&upgrade.undeclared);
             review.unstated.extend_from_slice(&upgrade.unstated);
-            Replay { old, new, upgrade: &upgrade, found: &mut review.undeclared }.run();
+            Replay { old, new, upgrade: &upgrade, found: &mut review.undeclared, given: BTreeSet::new() }
+                .run();
             review.undeclared.retain(|problem| !accepts(upgrade.accepted(), &problem.kind));
             review.differences = upgrade.lines;
         }

@@ -39,7 +39,7 @@ impl Wasm {
         ours.union(&theirs).find_map(objection).transpose()
     }
 
-    fn registers(&self) -> &[abi::Register] {
+    pub fn registers(&self) -> &[abi::Register] {
         &self.0.manifest().registers
     }
 

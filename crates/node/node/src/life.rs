@@ -4,6 +4,7 @@ use crate::{
     chain::Chain,
     env::Env,
     health::{Failure, Unavailable},
+    trials::Backlog,
 };
 use parking_lot::Mutex;
 use std::{mem, sync::Arc, time::Duration};
@@ -31,6 +32,8 @@ pub struct Life {
     /// It is never held over work, a wait or another lock, so any thread may take it.
     owned: Mutex<Owned>,
     heights: watch::Sender<Height>,
+    /// The earlier states that a pending upgrade's shadow run needs.
+    pub backlog: Backlog,
 }
 
 struct Owned {
@@ -41,7 +44,7 @@ struct Owned {
 impl Life {
     pub fn new(env: Arc<Env>, chain: Arc<Chain>) -> Self {
         let owned = Mutex::new(Owned { lifecycle: Lifecycle::new(env.block_time()), state: None });
-        Self { env, chain, owned, heights: watch::Sender::new(0) }
+        Self { env, chain, owned, heights: watch::Sender::new(0), backlog: Backlog::default() }
     }
 
     /// The latest finalized, durable state, if this node may answer clients.
@@ -138,6 +141,8 @@ impl Life {
     /// Continues from a state that this process did not reach block by block. It is announced after `start`.
     pub fn install(&self, state: &State, start: impl FnOnce()) {
         let (height, time_ms) = (state.height(), state.header().time_ms);
+        self.backlog.break_off();
+        self.backlog.push(state);
         self.replace_state(Some(state.clone()), Event::Installed { height, time_ms });
         start();
         self.heights.send_replace(height);
@@ -146,12 +151,14 @@ impl Life {
     /// Announces the state after the next durable block.
     pub fn commit(&self, state: &State) {
         let (height, time_ms) = (state.height(), state.header().time_ms);
+        self.backlog.push(state);
         let previous = self.replace_state(Some(state.clone()), Event::Committed { height, time_ms });
         self.heights.send_replace(height);
         drop(previous);
     }
 
     pub fn drop_state(&self) {
+        self.backlog.break_off();
         self.replace_state(None, Event::DroppedState);
     }
 

@@ -138,10 +138,7 @@ impl Candidate {
             let report = &mut |problem: Problem| {
                 found.extend(Some(problem).filter(|it| !accepts(upgrade.accepted(), &it.kind)));
             };
-            match extent {
-                Extent::PartOfFold => upgrade.compare_entries(account, old, new, report),
-                Extent::Items | Extent::Account => upgrade.compare(account, old, new, report),
-            }
+            upgrade.compare(account, old, new, report);
             if extent == Extent::Account {
                 upgrade.check_added_fields(account, new, report);
             }
@@ -183,8 +180,6 @@ pub enum Extent {
     Account,
     /// Any of its items, or in a fold all.
     Items,
-    /// Its old header and some entries.
-    PartOfFold,
 }
 
 /// What the author of the `new` code has declared, if both modules have a schema.
@@ -307,13 +302,24 @@ pub fn failure(key: Option<&[u8]>, reason: String) -> Problem {
 }
 
 /// Counts entries as they are read.
-#[derive(Default)]
 pub struct Room {
     entries: usize,
     bytes: usize,
+    /// It holds so many times as much as an account that is not large.
+    size: usize,
+}
+
+impl Default for Room {
+    fn default() -> Self {
+        Self::times(1)
+    }
 }
 
 impl Room {
+    pub fn times(size: usize) -> Self {
+        Self { entries: 0, bytes: 0, size }
+    }
+
     /// Counts one, and says whether more may follow.
     pub fn take(&mut self, value: &[u8]) -> bool {
         self.entries += 1;
@@ -322,7 +328,7 @@ impl Room {
     }
 
     pub fn is_exceeded(&self) -> bool {
-        self.entries > MAX_ENTRIES || self.bytes > MAX_BYTES
+        self.entries > MAX_ENTRIES * self.size || self.bytes > MAX_BYTES * self.size
     }
 }
 

@@ -3,7 +3,10 @@
 //! Only the running code's writes are kept. The candidate reads their conversion, so each of its calls starts from
 //! the real ledger, and one difference never causes another.
 
-use crate::candidate::{Extent, Room, Stored, Worker, item};
+use crate::{
+    candidate::{Extent, Room, Stored, Worker, item},
+    count::{Counted, book},
+};
 use bytes::Bytes;
 use std::{
     borrow::Cow,
@@ -37,8 +40,10 @@ pub type Bodies = BTreeMap<SubKey, Bytes>;
 
 /// Why a call cannot be compared.
 pub enum Stopped {
-    /// It would wait for a large account in a fold, or for a register that is being built.
-    Waits,
+    /// In a fold, it needs an account that is too large to convert for one call.
+    TooLarge,
+    /// It needs the new register with this number, which has not been counted.
+    Uncounted(u8),
     /// The candidate cannot convert an item of this account.
     Failed(String, Problem),
     Fault(Fault),
@@ -59,6 +64,10 @@ pub struct Fork {
     accounts: Vec<Account>,
     remembered_bytes: usize,
     pub books: Books,
+    /// The new registers before the block, as far as they are counted.
+    pub counted: Option<Counted>,
+    /// How much larger than usual an account may be that is folded for the present call.
+    pub room: usize,
 }
 
 /// One account, as the running code has left it.
@@ -67,8 +76,10 @@ struct Account {
     header: Option<Bytes>,
     /// The stored values of the entries that calls wrote, by their whole keys.
     written: BTreeMap<Vec<u8>, Option<Bytes>>,
-    /// In a fold, its entries before the block, or nothing if it is large.
-    stored: Option<Option<Vec<Stored>>>,
+    /// In a fold, its entries before the block, once they have been read.
+    stored: Option<Vec<Stored>>,
+    /// The largest room that they have not fitted.
+    exceeds: usize,
     /// The conversions of some of its records. In a fold it has all or none.
     converted: Bodies,
 }
@@ -104,33 +115,47 @@ impl Account {
         Ok(stored.into_iter().chain(self.written_after(&start).next()).min())
     }
 
-    /// Its header and entries, unless it is large.
-    fn whole(&mut self, tree: &Tree) -> Result<Vec<Stored>, Stopped> {
+    /// Its header and entries, unless they exceed a room of this `size`.
+    fn whole(&mut self, tree: &Tree, size: usize) -> Result<Vec<Stored>, Stopped> {
         let Some((header, prefix)) = self.record(tree, None)?.zip(self.key_of(&[])?) else {
             return Ok(Vec::new());
         };
-        if self.stored.is_none() {
-            let (mut entries, mut room) = (Vec::new(), Room::default());
+        if self.stored.is_none() && self.exceeds < size {
+            let (mut entries, mut room) = (Vec::new(), Room::times(size));
             tree.scan_under(Range::Entries, &prefix, |key, value| {
                 entries.push((key.to_vec(), Bytes::copy_from_slice(value)));
                 room.take(value)
             })?;
-            self.stored = Some((!room.is_exceeded()).then_some(entries));
+            if room.is_exceeded() { self.exceeds = size } else { self.stored = Some(entries) }
         }
-        let stored = self.stored.iter().flatten().next().ok_or(Stopped::Waits)?;
+        let stored = self.stored.as_ref().filter(|_| self.exceeds < size).ok_or(Stopped::TooLarge)?;
         let (kept, mut room) =
-            (stored.iter().filter(|it| !self.written.contains_key(&it.0)), Room::default());
+            (stored.iter().filter(|it| !self.written.contains_key(&it.0)), Room::times(size));
         let entries = kept.cloned().chain(self.written_after(&prefix)).take_while(|it| room.take(&it.1));
         let mut items = Vec::from_iter([header].into_iter().chain(entries));
         items.sort();
-        if room.is_exceeded() { Err(Stopped::Waits) } else { Ok(items) }
+        if room.is_exceeded() {
+            self.exceeds = size;
+            return Err(Stopped::TooLarge);
+        }
+        Ok(items)
     }
 }
 
 impl Fork {
     pub fn new(tree: Tree, layout: Layout, block: Block) -> Self {
         let (places, accounts, books) = Default::default();
-        Self { tree, layout, block, places, accounts, remembered_bytes: 0, books }
+        Self { tree, layout, block, places, accounts, remembered_bytes: 0, books, counted: None, room: 1 }
+    }
+
+    /// The state before the block.
+    pub fn parent(&self) -> &Tree {
+        &self.tree
+    }
+
+    /// The same fork without any writes.
+    pub fn afresh(&self) -> Self {
+        Self::new(self.tree.clone(), self.layout, self.block)
     }
 
     #[inline]
@@ -142,7 +167,7 @@ impl Fork {
                 let header = self.tree.get(Range::Headers, &key.0)?;
                 self.remembered_bytes += header.as_ref().map_or(0, Bytes::len);
                 self.places.insert(id.to_owned(), self.accounts.len());
-                self.accounts.push(Account { key, header, written, stored, converted });
+                self.accounts.push(Account { key, header, written, stored, exceeds: 0, converted });
                 self.accounts.len() - 1
             }
         };
@@ -157,7 +182,28 @@ impl Fork {
         }
     }
 
-    pub fn write(&mut self, writes: &Writes, folds: bool) -> Result<(), Fault> {
+    pub fn write(&mut self, worker: &mut Worker, writes: &Writes) -> Result<(), Fault> {
+        self.count(worker, writes, -1)?;
+        self.store(writes, worker.candidate.folds())?;
+        self.count(worker, writes, 1)
+    }
+
+    /// Books the records in the places of `writes` in the new registers, with this `sign`.
+    fn count(&mut self, worker: &mut Worker, writes: &Writes, sign: i8) -> Result<(), Fault> {
+        let Some(converter) = worker.converter.as_mut().filter(|_| self.counted.is_some()) else {
+            return Ok(());
+        };
+        for (place, _) in writes {
+            if let Some((record, counted)) =
+                self.record(&place.account, place.entry.as_deref())?.zip(self.counted.as_ref())
+            {
+                book(converter, &counted.registers, (&record, sign), Some(&place.account), &mut self.books)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn store(&mut self, writes: &Writes, folds: bool) -> Result<(), Fault> {
         for (place, body) in writes {
             let (id, layout) = (&place.account, self.layout);
             let (account, _) = self.account(id)?;
@@ -202,10 +248,10 @@ impl Fork {
         keys: &[SubKey],
         undeclared: Option<&mut Vec<Problem>>,
     ) -> Result<&Bodies, Stopped> {
-        let ((account, tree), candidate) = (self.account(id)?, worker.candidate);
+        let (room, (account, tree), candidate) = (self.room, self.account(id)?, worker.candidate);
         let old = match candidate.folds() {
             true if undeclared.is_none() && !account.converted.is_empty() => Vec::new(),
-            true => account.whole(tree)?,
+            true => account.whole(tree, room)?,
             false => {
                 let due =
                     keys.iter().filter(|key| undeclared.is_some() || !account.converted.contains_key(key));
@@ -247,8 +293,24 @@ impl<'a, 'c> View<'a, 'c> {
     }
 
     /// A call's failure, if one of its guards does not hold.
-    pub fn judge(&mut self, effects: &Effects) -> Result<Option<Failure>, Fault> {
+    pub fn judge(&mut self, effects: &Effects) -> Result<Option<Failure>, Stopped> {
+        for cell in effects.guarded() {
+            let (books, tree) = self.books_of(cell[0])?;
+            // The books keep what they have read.
+            books.amount(tree, cell)?;
+        }
         Ok(self.fork.books.judge(&self.fork.tree, effects)?.1)
+    }
+
+    /// The books, and the tree in which a register's cells are stored.
+    fn books_of(&mut self, number: u8) -> Result<(&mut Books, &Tree), Stopped> {
+        let conversion = self.worker.as_ref().and_then(|worker| worker.candidate.conversion.as_ref());
+        let Fork { books, tree, counted, .. } = self.fork;
+        if !conversion.is_some_and(|it| it.builds(number)) {
+            return Ok((books, tree));
+        }
+        let counted = counted.as_ref().filter(|it| it.registers.iter().any(|it| it.number == number));
+        Ok((books, &counted.ok_or(Stopped::Uncounted(number))?.tree))
     }
 
     fn body(&mut self, PlaceRef { account, entry }: PlaceRef<'_>) -> Result<Option<Bytes>, Stopped> {
@@ -293,12 +355,10 @@ impl Ledger for View<'_, '_> {
     }
 
     fn register(&mut self, register: &Register, request: Request<'_>) -> Result<Option<Vec<u8>>, Abort> {
-        let conversion = self.worker.as_ref().and_then(|worker| worker.candidate.conversion.as_ref());
-        if conversion.is_some_and(|it| it.builds(register.number)) {
-            return Err(self.stop(Stopped::Waits));
-        }
-        let answer = self.fork.books.answer(&self.fork.tree, register, request);
-        answer.map(|(_, answer)| answer).map_err(|fault| self.stop(fault.into()))
+        let answer = self
+            .books_of(register.number)
+            .and_then(|(books, tree)| Ok(books.answer(tree, register, request)?));
+        answer.map(|(_, answer)| answer).map_err(|why| self.stop(why))
     }
 
     fn block(&self) -> Block {

@@ -1,6 +1,9 @@
 //! The trial of an account that is too large for memory, part by part.
 
-use crate::candidate::{Candidate, Extent, FAILS, Room, Stored, Worker, failure, item, records};
+use crate::{
+    candidate::{Candidate, Extent, FAILS, Room, Stored, Worker, failure, item, records},
+    folded::Folded,
+};
 use stepwise_engine::{Fault, PartialFold};
 use stepwise_inspect::{InParts, Problem, accepts};
 use stepwise_state::{Range, Tree};
@@ -11,6 +14,7 @@ pub struct Large {
     pass: Pass,
     /// The entries that it has tried.
     pub items: u64,
+    folded: Folded,
     new_header: Option<Stored>,
     /// Present in a second pass. The invariants need the new header, which a fold gives last.
     invariants: Option<InParts>,
@@ -48,6 +52,7 @@ impl Large {
             tree: tree.clone(),
             pass: Pass::new(tree, header)?,
             items: 0,
+            folded: Folded::default(),
             new_header: None,
             invariants: None,
         })
@@ -92,9 +97,9 @@ impl Large {
         if self.invariants.is_some() {
             return self.check_invariants(candidate, id, new, is_last, problems).map(|()| is_last);
         }
-        *problems = match candidate.folds() {
-            true => candidate.undeclared(id, [&old, &new], Extent::PartOfFold)?,
-            false => candidate.undeclared(id, [unseen, &new], Extent::Items)?,
+        *problems = match candidate.upgrade.as_ref().filter(|_| candidate.folds()) {
+            Some(upgrade) => self.folded.compare(upgrade, (&self.tree, id), [&old, &new])?,
+            None => candidate.undeclared(id, [unseen, &new], Extent::Items)?,
         };
         self.new_header = self.new_header.take().or(new.into_iter().find(|(key, _)| *key == old[0].0));
         if is_last && self.new_header.is_some() {

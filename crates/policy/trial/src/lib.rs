@@ -5,6 +5,8 @@
 //! away all that they convert. The work comes in short pieces, and the caller chooses when each one runs.
 
 mod candidate;
+mod count;
+mod folded;
 mod fork;
 mod large;
 mod log;
@@ -12,19 +14,22 @@ pub mod notice;
 mod repair;
 mod scan;
 mod shadow;
+mod shadows;
 mod undone;
 
 pub use log::Log;
 pub use repair::objection_to_repair;
+pub use shadows::BLOCKS_TOGETHER;
 
 use candidate::Candidate;
 use rayon::prelude::*;
 use scan::{Lane, Step};
-use shadow::Shadow;
+use shadow::{STEP_WEIGHT, Shadow};
+use shadows::Shadows;
 use std::time::Duration;
 use stepwise_engine::{Fault, State, Tried};
 use stepwise_inspect::UNCHECKED_RETURN;
-use stepwise_types::{Block, api::TrialCoverage, postings::Postings};
+use stepwise_types::{Block, Height, api::TrialCoverage, postings::Postings};
 
 /// What a piece of the full trial weighs at first, which is a few milliseconds of one core, and at most.
 const SMALLEST_PIECE: u64 = 8_000_000;
@@ -33,9 +38,8 @@ const LARGEST_PIECE: u64 = 128 * SMALLEST_PIECE;
 /// Pieces take from once to twice this. A block that arrives shares its cores for so long, and each gap costs about 2 ms.
 const PIECE_TIME: Duration = Duration::from_millis(40);
 
-/// Readiness waits for the full trial, so the shadow run gets this part of its weight meanwhile. That is about an eighth of its
-/// time, since a unit of the shadow run's weight takes four times as long.
-const SHADOW_PART: u64 = 32;
+/// A unit of the shadow run's weight takes so many times as long as one of the full trial's.
+const SHADOW_UNITS: u64 = 4;
 
 /// One node's trial of one pending upgrade.
 pub struct Trial {
@@ -44,9 +48,7 @@ pub struct Trial {
     lanes: Vec<Lane>,
     /// The weight of the next piece.
     piece: u64,
-    shadow: Option<Shadow>,
-    /// The weight that the full trial owes the shadow run.
-    owed: u64,
+    shadows: Shadows,
 }
 
 impl Trial {
@@ -54,12 +56,12 @@ impl Trial {
     pub fn resume(state: &State, mut log: Log) -> Result<Self, Fault> {
         let candidate = Candidate::of(state)?;
         log.coverage.compares = candidate.compares();
+        log.is_of_rollback = candidate.is_rollback;
         if log.findings.iter().all(|it| it.kind != UNCHECKED_RETURN) {
             candidate.unchecked_return(state)?.into_iter().for_each(|finding| log.add(finding));
         }
         let lanes = log.cursors.iter().map(|it| Lane::at(state.tree(), it)).collect::<Result<_, _>>()?;
-        let mut trial =
-            Self { candidate, log, lanes, piece: SMALLEST_PIECE, shadow: None, owed: shadow::STEP_WEIGHT };
+        let mut trial = Self { candidate, log, lanes, piece: SMALLEST_PIECE, shadows: Shadows::default() };
         trial.count_items(state);
         Ok(trial)
     }
@@ -81,12 +83,11 @@ impl Trial {
         (!self.log.coverage.complete).then(|| lanes.collect())
     }
 
-    /// Tries some more items of the `latest` state, on the threads of the current pool. One of those meanwhile
-    /// repeats calls, if any wait.
+    /// Tries some more items of the `latest` state, on the threads of the current pool. Each block that is being repeated
+    /// meanwhile gets about the time of two threads, so the shadow run's share grows as it falls behind.
     pub fn convert_some(&mut self, latest: &State) -> Result<(), Fault> {
-        let Self { candidate, log, lanes, piece, shadow, owed } = self;
-        let steps = if shadow.is_some() { *owed / shadow::STEP_WEIGHT } else { 0 };
-        *owed = (*owed - steps * shadow::STEP_WEIGHT).min(shadow::STEP_WEIGHT) + *piece / SHADOW_PART;
+        let Self { candidate, log, lanes, piece, shadows } = self;
+        let share = *piece / SHADOW_UNITS / (rayon::current_num_threads() as u64).div_ceil(2);
         let mut cursors = log.cursors;
         let mut open =
             Vec::from_iter(lanes.iter_mut().zip(&mut cursors).map(|(it, at)| (it.claim(at), it, at)));
@@ -98,7 +99,7 @@ impl Trial {
             lane.step(candidate, latest.tree(), cursor, weight as u64)
         };
         let (shadowed, steps) = rayon::join(
-            || Self::repeat(shadow, candidate, log, steps),
+            || shadows.step(candidate, log, share),
             || open.into_par_iter().with_max_len(1).map(step).collect::<Result<Vec<_>, _>>(),
         );
         for Step { items, findings } in shadowed.and(steps)? {
@@ -137,32 +138,29 @@ impl Trial {
             if coverage.complete { coverage.items } else { notice::size(latest.tree()).items };
     }
 
-    /// Whether a block's calls are still being repeated.
+    /// Whether calls are still to be repeated.
     pub fn is_shadowing(&self) -> bool {
-        self.shadow.is_some()
+        !self.shadows.is_idle()
     }
 
-    /// Begins to repeat a finalized block, which follows `parent`. Its `postings` name its scheduled calls.
+    /// How many more blocks it can take to repeat.
+    pub fn room_for_blocks(&self) -> usize {
+        self.shadows.room()
+    }
+
+    /// Says with which block the shadow run begins, unless it has begun. It `has_missed` earlier ones since the upload.
+    pub fn begin_after(&mut self, height: Height, has_missed: bool) {
+        self.log.begin_after(height, has_missed);
+    }
+
+    /// Takes the next finalized block to repeat. Its `postings` name its scheduled calls. If `parent` is not the
+    /// state that it followed, its calls are compared all the same, but it counts as skipped.
     pub fn shadow(&mut self, parent: &State, block: Block, postings: &Postings) {
-        self.shadow = Some(Shadow::new(parent, block, postings));
+        self.shadows.push(Shadow::new(parent, block, postings));
     }
 
-    /// Repeats a few hundred more calls of that block.
+    /// Repeats a few hundred more calls of each block that it has taken.
     pub fn shadow_some(&mut self) -> Result<(), Fault> {
-        Self::repeat(&mut self.shadow, &self.candidate, &mut self.log, 1)
-    }
-
-    /// Takes up to so many steps of the shadow run.
-    fn repeat(
-        shadow: &mut Option<Shadow>,
-        candidate: &Candidate,
-        log: &mut Log,
-        steps: u64,
-    ) -> Result<(), Fault> {
-        for _ in 0..steps {
-            let Some(mut begun) = shadow.take() else { break };
-            *shadow = (!begun.step(candidate, log)?).then_some(begun);
-        }
-        Ok(())
+        self.shadows.step(&self.candidate, &mut self.log, STEP_WEIGHT)
     }
 }

@@ -1,7 +1,10 @@
 //! What a trial has covered and found. A node stores it, so that a restart neither repeats hours of work nor forgets
 //! a difference.
 
-use crate::scan::{Cursor, LANES, first_cursors};
+use crate::{
+    scan::{Cursor, LANES, first_cursors},
+    shadow::Repeated,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_engine::Pending;
 use stepwise_types::{
@@ -30,9 +33,15 @@ pub struct Log {
     pub coverage: TrialCoverage,
     pub(crate) cursors: [Cursor; LANES],
     /// The last block whose calls were all repeated.
-    shadowed: Option<Height>,
+    pub shadowed: Option<Height>,
     /// The first finding of each kind, with those that block the upgrade first.
     pub findings: Vec<TrialFinding>,
+    /// Whether calls wait for a new register to be counted.
+    #[borsh(skip)]
+    pub awaits_count: bool,
+    /// Whether the chain has run the module before, so that no call can stop it.
+    #[borsh(skip)]
+    pub is_of_rollback: bool,
 }
 
 impl Log {
@@ -45,6 +54,8 @@ impl Log {
             cursors: first_cursors(),
             shadowed: None,
             findings: Vec::new(),
+            awaits_count: false,
+            is_of_rollback: false,
         }
     }
 
@@ -83,22 +94,42 @@ impl Log {
         }
     }
 
-    pub(crate) fn add_block(&mut self, height: Height) {
-        let last = self.shadowed.replace(height);
-        self.coverage.blocks += 1;
-        self.coverage.skipped_blocks += last.map_or(0, |last| height.saturating_sub(last + 1));
+    pub(crate) fn add_calls(
+        &mut self,
+        Repeated { compared, exempt, uncompared, retried, findings }: Repeated,
+    ) {
+        let coverage = &mut self.coverage;
+        coverage.calls += compared;
+        coverage.skipped_calls = coverage.skipped_calls + exempt + uncompared - retried;
+        coverage.uncompared_calls = coverage.uncompared_calls + uncompared - retried;
+        findings.into_iter().for_each(|finding| self.add(finding));
+    }
+
+    pub(crate) fn begin_after(&mut self, height: Height, has_missed: bool) {
+        if self.shadowed.is_none() {
+            self.shadowed = Some(height);
+            self.coverage.skipped_blocks += u64::from(has_missed);
+        }
+    }
+
+    pub(crate) fn add_block(&mut self, height: Height, is_displaced: bool) {
+        let unread = self.shadowed.replace(height).map_or(0, |last| height.saturating_sub(last + 1));
+        self.coverage.blocks += u64::from(!is_displaced);
+        self.coverage.skipped_blocks += unread + u64::from(is_displaced);
     }
 
     /// Its stored form, which starts with a checksum.
     pub fn encode(&self) -> Vec<u8> {
-        let body = encode(self);
+        let body = [encode(self), self.coverage.trailer()].concat();
         [&checksum(&body).0[..], &body].concat()
     }
 
     /// Reads the stored form, unless it is damaged.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (sum, body) = bytes.split_first_chunk()?;
-        borsh::from_slice(body).ok().filter(|_| checksum(body).0 == *sum)
+        let mut rest = Some(body).filter(|body| checksum(body).0 == *sum)?;
+        let log = Self::deserialize(&mut rest).ok()?;
+        Some(Self { coverage: log.coverage.with_trailer(rest), ..log })
     }
 }
 

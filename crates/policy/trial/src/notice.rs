@@ -1,18 +1,23 @@
 //! How a trial, and the staging that follows it, fit into an upgrade's notice.
 
+use crate::Log;
 use std::time::Duration;
 use stepwise_engine::{Pending, State};
 use stepwise_state::{Range, Totals, Tree};
 use stepwise_types::{
-    Params,
+    Params, PublicKey,
     api::{TrialCoverage, UpgradeKind},
-    governance::Mode,
+    governance::{Mode, Readiness},
     quorum,
 };
 use stepwise_vm::{Manifest, abi::Register};
 
 /// Where a report cannot be withdrawn, it also waits for this many shadowed blocks, while as many are left.
 const SHADOWED_BLOCKS: u64 = 20;
+
+/// A shadow run is *behind* if more blocks wait for it than this, and those took longer than this.
+const WAITING_BLOCKS: u64 = 3;
+const WAITING_MS: u64 = 10_000;
 
 /// The blocks for the upload, for compiling, and for a report to reach the chain.
 const SPARE_BLOCKS: u64 = 3;
@@ -61,6 +66,35 @@ pub fn is_time_to_report(state: &State, covered: TrialCoverage) -> bool {
     !awaits_trial(state) || covered.complete && !awaits_shadow(state, covered)
 }
 
+/// What a validator that has found nothing reports, given its `log` and whether it `is_ready` on chain.
+///
+/// It is ready only once its shadow run has caught up. An objection is final, so one that has fallen behind since takes
+/// its word back only in the last blocks before the lock height.
+pub fn report(state: &State, log: &Log, is_ready: bool) -> Report {
+    let waiting = log.shadowed.map_or(0, |last| state.height().saturating_sub(last));
+    let is_binding = awaits_trial(state) && !log.is_of_rollback;
+    let is_behind = waiting > WAITING_BLOCKS.max(WAITING_MS / state.params().block_time_ms.max(1));
+    let is_last_chance = state.system().pending.iter().any(|it| state.height() + SPARE_BLOCKS >= it.deadline);
+    if is_binding && is_behind && is_ready && is_last_chance {
+        Report::Objection(Readiness::objection(format!("its shadow run is {waiting} blocks behind")))
+    } else if is_binding && (is_behind || log.awaits_count) || !is_time_to_report(state, log.coverage) {
+        Report::Nothing
+    } else {
+        Report::Ready
+    }
+}
+
+/// What a validator has to tell the chain.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Report {
+    /// Nothing yet.
+    Nothing,
+    /// That it is ready.
+    Ready,
+    /// That it has not compared the calls for which its report would vouch.
+    Objection(String),
+}
+
 fn awaits_shadow(state: &State, covered: TrialCoverage) -> bool {
     let has_time = |it: &Pending| state.height() + SHADOWED_BLOCKS < it.deadline;
     let system = state.system();
@@ -103,14 +137,16 @@ pub fn time_until_staged(state: &State, conversions: u64, kind: UpgradeKind) -> 
     time_for_trial(state, conversions.saturating_add(size(state.tree()).items * staging))
 }
 
-/// Whether this node may leave the shadow run to the `others`, given the calls that they and it have compared.
-///
-/// A quorum must be ahead of it. So whatever liars say, enough honest validators to stop the upgrade never do that.
-pub fn may_leave_shadow(own: u64, others: impl Iterator<Item = u64>, validators: usize) -> bool {
-    others.filter(|calls| *calls > own).count() >= quorum(validators)
+/// Whether a validator that is late with its conversions may put off its shadow run. It may while a quorum is ready
+/// without it. Each of those has compared the calls, and it does not report until it has too.
+pub fn may_put_off_shadow(state: &State, identity: Option<PublicKey>) -> bool {
+    state.system().pending.as_ref().is_some_and(|Pending { reports, .. }| {
+        !identity.is_some_and(|it| reports.is_ready(&it))
+            && reports.ready() >= quorum(state.epoch().validators.len())
+    })
 }
 
-/// The same for work that takes this `time`.
+/// The blocks of notice for work that takes this `time`.
 pub fn blocks_for(time: Duration, params: &Params) -> u64 {
     time.as_millis() as u64 / params.block_time_ms.max(1) + SPARE_BLOCKS + params.lead_blocks
 }

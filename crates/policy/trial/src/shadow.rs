@@ -4,23 +4,26 @@
 //! running code cannot read, on which it breaks down, or which waits for a confirmation, is left out. It has no meaning
 //! yet that an upgrade could change, and any member could send one to block every upgrade that adds a call or mends a bug.
 //!
+//! Any other call that is not compared is counted as *uncompared*, and the verdict says so.
+//!
 //! A return is meant to change outcomes, so its shadow run only takes back what the running code writes. So is a
 //! rollback, whose author could declare nothing about a later module, so its differences are only shown.
 
 use crate::{
-    Log,
     candidate::{Candidate, Code, FAILS, Worker, record_in_words},
+    count::Counted,
     fork::{Bodies, Fork, Stopped, SubKey, View},
 };
 use bytes::Bytes;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use stepwise_engine::{
     Fault, Inverse, Reverter, State,
     registers::{Counter, Effects},
 };
 use stepwise_inspect::{Item, Problem, accepts_in_call, changed_outcome};
 use stepwise_types::{
-    Block, Hash, PublicKey, Transaction,
+    Block, Hash, Height, PublicKey, Transaction,
+    api::TrialFinding,
     postings::{Origin, Postings},
     reason::Reason,
 };
@@ -32,22 +35,57 @@ pub const STEP_WEIGHT: u64 = 10_000_000;
 /// What a call weighs beside its gas and its conversions.
 const CALL_WEIGHT: u64 = 20_000;
 
-/// What the conversions for one signer's calls may weigh in a block, and how much more for each call. Further calls
-/// are left out, so that a member with large accounts cannot make the run skip whole blocks.
+/// What the conversions for one signer's calls of one kind may weigh in a block, and how much more for each call. Further
+/// calls stay uncompared, so that a member with large accounts cannot keep the run from catching up.
 const SIGNER_WEIGHT: u64 = 4 * STEP_WEIGHT;
 const SIGNER_WEIGHT_PER_CALL: u64 = 5 * CALL_WEIGHT;
+
+/// A kind is *rare* in a block with so few of its calls. In a fold, those may convert accounts of so many times the usual size.
+const RARE_CALLS: usize = 16;
+const RARE_ROOM: usize = 16;
 
 /// This only sizes the steps, so a rough figure will do.
 const GAS_PER_WEIGHT: u64 = 10;
 
-/// The calls of one block that are still to be repeated.
+/// The calls of one block, and how far they have been repeated.
 pub struct Shadow {
     fork: Fork,
-    calls: std::vec::IntoIter<Call>,
+    /// Each with the number of its kind.
+    calls: Vec<(usize, Call)>,
+    /// How many calls each kind has.
+    kinds: Vec<usize>,
+    next: usize,
     chain_id: Hash,
     checks_totals: bool,
-    /// What each member's conversions may still weigh. The schedules count as one more.
-    shares: BTreeMap<Option<PublicKey>, i64>,
+    /// What each member's conversions for each kind may still weigh. The schedules count as one more member.
+    shares: BTreeMap<(Option<PublicKey>, usize), i64>,
+    /// Whether its calls run on another state than the block's parent.
+    pub is_displaced: bool,
+    /// In a further pass, the places of the only calls to compare.
+    only: Option<BTreeSet<usize>>,
+    /// The places of the calls that need a new register, and the numbers of those registers.
+    waiting: BTreeSet<usize>,
+    pub needs: BTreeSet<u8>,
+}
+
+/// What became of the calls of one step.
+#[derive(Default)]
+pub struct Repeated {
+    pub compared: u64,
+    /// Those that mean nothing which an upgrade could change.
+    pub exempt: u64,
+    pub uncompared: u64,
+    /// Those of all three that an earlier pass left uncompared.
+    pub retried: u64,
+    pub findings: Vec<TrialFinding>,
+}
+
+/// What became of one call.
+enum Compared {
+    With(Vec<Problem>),
+    Exempt,
+    /// Its signer has had its share.
+    Unaffordable,
 }
 
 enum Call {
@@ -61,6 +99,11 @@ impl Call {
             Self::Signed(transaction) => &transaction.call,
             Self::Scheduled(text) => text,
         }
+    }
+
+    /// The name at its top. Any text will do for a call that no module can read.
+    fn kind(&self) -> &str {
+        self.text().split('"').nth(1).unwrap_or_default()
     }
 
     fn member(&self) -> Option<PublicKey> {
@@ -99,18 +142,76 @@ impl Shadow {
         let scheduled = postings.calls().map_while(Result::ok).filter(|it| it.origin == Origin::Schedule);
         let scheduled = scheduled.filter_map(|it| Some(Call::Scheduled(it.unsigned?.0)));
         let block = stepwise_vm::Block { height: header.height, time_ms: header.time_ms };
+        let (mut numbers, mut kinds, mut calls) = (BTreeMap::<String, usize>::new(), Vec::new(), Vec::new());
+        for call in scheduled.chain(body.transactions.into_iter().map(Call::Signed)) {
+            let kind = numbers.get(call.kind()).copied().unwrap_or(kinds.len());
+            if kind == kinds.len() {
+                numbers.insert(call.kind().to_owned(), kind);
+                kinds.push(0);
+            }
+            kinds[kind] += 1;
+            calls.push((kind, call));
+        }
         Self {
             fork: Fork::new(parent.tree().clone(), parent.system().layout, block),
-            calls: Vec::from_iter(scheduled.chain(body.transactions.into_iter().map(Call::Signed)))
-                .into_iter(),
+            is_displaced: parent.height() + 1 != header.height && !calls.is_empty(),
+            calls,
+            kinds,
+            next: 0,
             chain_id: *parent.chain_id(),
             checks_totals: parent.rules().checks_totals,
             shares: BTreeMap::new(),
+            only: None,
+            waiting: BTreeSet::new(),
+            needs: BTreeSet::new(),
         }
     }
 
-    /// Repeats some calls, and says whether the block is done.
-    pub fn step(&mut self, candidate: &Candidate, log: &mut Log) -> Result<bool, Fault> {
+    pub fn height(&self) -> Height {
+        self.fork.block.height
+    }
+
+    pub fn parent(&self) -> &stepwise_state::Tree {
+        self.fork.parent()
+    }
+
+    pub fn is_first_pass(&self) -> bool {
+        self.only.is_none()
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.next > 0
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.next == self.calls.len()
+    }
+
+    /// Gives it the new registers of its parent state, before it has begun.
+    pub fn read_from(&mut self, counted: Counted) {
+        self.fork.counted = Some(counted);
+    }
+
+    /// A further pass for the calls that needed a new register, if any did.
+    pub fn again(mut self) -> Option<Self> {
+        let only = Some(std::mem::take(&mut self.waiting)).filter(|it| !it.is_empty())?;
+        Some(Self { fork: self.fork.afresh(), next: 0, shares: BTreeMap::new(), only: Some(only), ..self })
+    }
+
+    /// Repeats calls of about this `weight`.
+    pub fn step(&mut self, candidate: &Candidate, weight: u64) -> Result<Repeated, Fault> {
+        let calls = std::mem::take(&mut self.calls);
+        let repeated = self.repeat(&calls, candidate, weight);
+        self.calls = calls;
+        repeated
+    }
+
+    fn repeat(
+        &mut self,
+        calls: &[(usize, Call)],
+        candidate: &Candidate,
+        weight: u64,
+    ) -> Result<Repeated, Fault> {
         let runner = |Code { runtime, inverse, definers }: &Code| {
             let reverter = inverse.as_ref().map(Inverse::reverter).transpose()?;
             Ok::<_, Fault>(Runner {
@@ -124,69 +225,84 @@ impl Shadow {
         };
         let (mut worker, mut runners) =
             (candidate.worker()?, [runner(&candidate.old)?, runner(&candidate.new)?]);
-        while worker.weight + (runners[0].gas + runners[1].gas) / GAS_PER_WEIGHT < STEP_WEIGHT {
-            let Some(call) = self.calls.next() else {
-                log.add_block(self.fork.block.height);
-                return Ok(true);
-            };
+        let mut repeated = Repeated::default();
+        while worker.weight + (runners[0].gas + runners[1].gas) / GAS_PER_WEIGHT < weight
+            && let Some((kind, call)) = calls.get(self.next)
+        {
+            let place = self.next;
+            self.next += 1;
             worker.weight += CALL_WEIGHT;
             self.fork.tidy();
-            let share = self.shares.get(&call.member()).unwrap_or(&(SIGNER_WEIGHT as i64))
-                + SIGNER_WEIGHT_PER_CALL as i64;
-            let start = worker.weight;
-            let compared = self.compare(&mut worker, &mut runners, &call, share > 0);
-            self.shares.insert(call.member(), share - (worker.weight - start) as i64);
+            self.fork.room = if self.kinds[*kind] <= RARE_CALLS { RARE_ROOM } else { 1 };
+            let is_due = self.only.as_ref().is_none_or(|only| only.contains(&place));
+            let (payer, start) = ((call.member(), *kind), worker.weight);
+            let share =
+                self.shares.get(&payer).unwrap_or(&(SIGNER_WEIGHT as i64)) + SIGNER_WEIGHT_PER_CALL as i64;
+            let compared = self.compare(&mut worker, &mut runners, call, is_due && share > 0);
+            self.shares.insert(payer, share - (worker.weight - start) as i64);
+            repeated.retried += u64::from(is_due && !self.is_first_pass());
             let problems = match compared {
-                Ok(Some(problems)) => problems,
+                Err(Stopped::Fault(fault)) => return Err(fault),
+                _ if !is_due => continue,
+                Ok(Compared::With(problems)) => problems,
                 Err(Stopped::Failed(account, problem)) => vec![within(&account, problem)],
-                Ok(None) | Err(Stopped::Waits) => {
-                    log.coverage.skipped_calls += 1;
+                Ok(Compared::Exempt) => {
+                    repeated.exempt += 1;
                     continue;
                 }
-                Err(Stopped::Fault(fault)) => return Err(fault),
-            };
-            log.coverage.calls += 1;
-            for problem in problems {
-                if problem.kind == FAILS || !accepts_in_call(candidate.accepted(), call.text(), &problem.kind)
-                {
-                    let name = match &call {
-                        Call::Signed(transaction) => {
-                            format!("transaction {}", transaction.id(&self.chain_id))
-                        }
-                        Call::Scheduled(text) => format!("the scheduled call {text}"),
-                    };
-                    let place = format!("{name} of block {}", self.fork.block.height);
-                    let mut finding = candidate.finding(place, problem);
-                    finding.blocks &= !candidate.is_rollback;
-                    log.add(finding);
+                Err(Stopped::Uncounted(register)) => {
+                    self.waiting.insert(place);
+                    self.needs.insert(register);
+                    repeated.uncompared += 1;
+                    continue;
                 }
-            }
+                Ok(Compared::Unaffordable) | Err(Stopped::TooLarge) => {
+                    repeated.uncompared += 1;
+                    continue;
+                }
+            };
+            repeated.compared += 1;
+            repeated.findings.extend(problems.into_iter().filter_map(|it| self.finding(candidate, call, it)));
         }
-        Ok(false)
+        Ok(repeated)
     }
 
-    /// The differences in one call, unless it is left out.
+    /// Nothing, if the author has declared the problem.
+    fn finding(&self, candidate: &Candidate, call: &Call, problem: Problem) -> Option<TrialFinding> {
+        if problem.kind != FAILS && accepts_in_call(candidate.accepted(), call.text(), &problem.kind) {
+            return None;
+        }
+        let name = match call {
+            Call::Signed(transaction) => format!("transaction {}", transaction.id(&self.chain_id)),
+            Call::Scheduled(text) => format!("the scheduled call {text}"),
+        };
+        let finding = candidate.finding(format!("{name} of block {}", self.height()), problem);
+        Some(TrialFinding { blocks: finding.blocks && !candidate.is_rollback, ..finding })
+    }
+
+    /// Runs a call under the running code, and under the candidate too if it `is_affordable`.
     fn compare(
         &mut self,
         worker: &mut Worker,
         [old, new]: &mut [Runner; 2],
         call: &Call,
-        has_share: bool,
-    ) -> Result<Option<Vec<Problem>>, Stopped> {
+        is_affordable: bool,
+    ) -> Result<Compared, Stopped> {
         let was = old.run(call, &mut View::new(&mut self.fork, None))?;
         if let Err(failure) = &was {
             let broke_down = !matches!(failure, Failure::Rejected(_));
             let unconfirmed = Reason::Provisional.with(&[&""]);
             let is_held_back = matches!(failure, Failure::Rejected(why) if why.starts_with(&unconfirmed));
             if broke_down || is_held_back || old.instance.prepare(call.text())?.result.is_err() {
-                return Ok(None);
+                return Ok(Compared::Exempt);
             }
         }
         let candidate = worker.candidate;
-        let is_tried = has_share && candidate.undone.is_none() && !call.is_retired_by(&candidate.new);
+        let is_retired = call.is_retired_by(&candidate.new);
+        let is_tried = is_affordable && candidate.undone.is_none() && !is_retired;
         let tried = is_tried.then(|| self.try_candidate(worker, new, call, &was));
         if let Ok(writes) = &was {
-            self.fork.write(writes, candidate.folds())?;
+            self.fork.write(worker, writes)?;
             self.fork.books.keep(&old.effects);
         }
         if let Some(undone) = &candidate.undone {
@@ -196,12 +312,14 @@ impl Shadow {
                 let problems = undone.try_items(worker, &place.account, written.as_slice())?;
                 found.extend(problems.into_iter().map(|it| within(&place.account, it)));
             }
-            return Ok(Some(found));
+            return Ok(Compared::With(found));
         }
-        let Some(tried) = tried else { return Ok(None) };
+        let Some(tried) = tried else {
+            return Ok(if is_retired { Compared::Exempt } else { Compared::Unaffordable });
+        };
         let written = match tried? {
             Ok(written) => written,
-            Err(outcome) => return Ok(Some(vec![outcome])),
+            Err(outcome) => return Ok(Compared::With(vec![outcome])),
         };
         let mut found = Vec::new();
         for Written { account, keys, bodies } in written {
@@ -214,7 +332,7 @@ impl Shadow {
             }
             found.extend(problems.into_iter().map(|it| within(&account, it)));
         }
-        Ok(Some(found))
+        Ok(Compared::With(found))
     }
 
     /// What the candidate leaves in the records that either module writes, or how its outcome differs.

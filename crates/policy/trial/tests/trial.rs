@@ -4,7 +4,10 @@ use serde_json::{Value, json};
 use stepwise_engine::DueShare;
 use stepwise_fixtures::ledger::{Account, Chain, accounts, code, place_hold, release_hold, transfer};
 use stepwise_fixtures::tally::{self, BY_OWNER, POSITION, Tally};
-use stepwise_trial::{Log, Trial, notice};
+use stepwise_trial::{
+    Log, Trial,
+    notice::{self, Report},
+};
 use stepwise_types::{
     api::{TrialCoverage, UpgradeKind},
     governance::{Action, Message, Mode, ProtocolChange, Upgrade},
@@ -38,6 +41,10 @@ fn shadow(trial: &mut Trial, chain: &mut Chain, calls: &[Value]) {
     assert_eq!(chain.block(0, calls).len(), calls.len());
     let (block, _, parent) = chain.history.last().unwrap();
     trial.shadow(parent, block.clone(), &Default::default());
+    finish(trial);
+}
+
+fn finish(trial: &mut Trial) {
     while trial.is_shadowing() {
         trial.shadow_some().unwrap();
     }
@@ -75,8 +82,7 @@ fn a_sound_upgrade_passes_on_every_item_and_every_call() {
             .extend((2..400).map(|at| transfer(&format!("a{at}"), &format!("a{}", at + 1), 1000 * (at - 1))));
         calls.push(release_hold("a0", 7));
         shadow(&mut trial, &mut chain, &calls);
-        let skipped_calls = u64::from(name == "marrow-v3");
-        let (items, calls) = (3000, calls.len() as u64 - skipped_calls);
+        let (items, calls) = (3000, calls.len() as u64);
         let expected = TrialCoverage {
             items,
             total_items: items,
@@ -84,7 +90,6 @@ fn a_sound_upgrade_passes_on_every_item_and_every_call() {
             compares: true,
             blocks: 1,
             calls,
-            skipped_calls,
             ..Default::default()
         };
         assert_eq!((trial.coverage(), trial.log().objection()), (expected, None), "{name}");
@@ -604,15 +609,157 @@ fn a_fold_and_a_new_register_need_a_longer_notice() {
 }
 
 #[test]
-fn whatever_liars_say_enough_validators_to_stop_an_upgrade_keep_their_shadow_run() {
-    for validators in [1, 4, 5, 7, 60] {
-        let (liars, quorum) = (stepwise_types::faults(validators), stepwise_types::quorum(validators));
-        let honest = 0..(validators - liars) as u64;
-        let leaving = |said: u64| {
-            let all = || honest.clone().chain(std::iter::repeat_n(said, liars));
-            honest.clone().filter(|own| notice::may_leave_shadow(*own, all(), validators)).count()
-        };
-        assert!(validators - liars - leaving(u64::MAX) > liars, "{validators}");
-        assert_eq!(leaving(u64::MAX), validators - quorum, "the slowest may");
+fn a_validator_that_is_behind_is_not_ready_and_takes_its_word_back_before_the_lock_height() {
+    let mut chain = Chain::new(&accounts(3, 0));
+    let mut trial = begin(&mut chain, "marrow-v2");
+    convert_all(&mut trial, &chain);
+    shadow(&mut trial, &mut chain, &[transfer("a1", "a2", 1)]);
+    let reports =
+        |trial: &Trial, chain: &Chain| [false, true].map(|it| notice::report(&chain.state, trial.log(), it));
+    assert_eq!(reports(&trial, &chain), [Report::Ready, Report::Ready]);
+
+    let deadline = chain.state.system().pending.as_ref().unwrap().deadline;
+    chain.idle_until(deadline - 10);
+    assert_eq!(reports(&trial, &chain), [Report::Nothing, Report::Nothing]);
+    chain.idle_until(deadline - 2);
+    assert!(matches!(reports(&trial, &chain), [Report::Nothing, Report::Objection(_)]));
+
+    let waiting = chain.history.iter().filter(|it| Some(it.0.header.height) > trial.log().shadowed);
+    for (block, _, parent) in Vec::from_iter(waiting) {
+        trial.shadow(parent, block.clone(), &Default::default());
     }
+    finish(&mut trial);
+    assert_eq!(reports(&trial, &chain), [Report::Ready, Report::Ready]);
+    assert!(trial.coverage().has_every_call());
+}
+
+#[test]
+fn a_block_without_its_parent_state_is_compared_and_counts_as_skipped() {
+    let mut chain = Chain::new(&[("a0".to_owned(), 50_000, vec![]), ("a1".to_owned(), 0, vec![])]);
+    let mut trial = begin(&mut chain, "faulty/marrow-v2-mint");
+    chain.block(0, &[transfer("a0", "a1", 4242)]);
+    trial.shadow(&chain.state, chain.history.last().unwrap().0.clone(), &Default::default());
+    finish(&mut trial);
+    assert!(trial.log().objection().is_some() && !trial.coverage().has_every_call());
+}
+
+#[test]
+fn a_members_heavy_calls_hide_no_call_of_another_kind() {
+    let mut chain = Chain::on_v2(&accounts(2, 1000));
+    let mut trial = begin(&mut chain, "marrow-v3");
+    shadow(&mut trial, &mut chain, &vec![transfer("a0", "a1", 1); 40]);
+    let alone = trial.coverage();
+    assert!(alone.uncompared_calls > 0 && alone.uncompared_calls == alone.skipped_calls, "{alone}");
+    shadow(
+        &mut trial,
+        &mut chain,
+        &[vec![transfer("a0", "a1", 1); 40], vec![release_hold("a0", 7)]].concat(),
+    );
+    assert_eq!(trial.coverage().calls, 2 * alone.calls + 1);
+    assert_eq!(Log::decode(&trial.log().encode()).unwrap().coverage, trial.coverage());
+}
+
+fn authorize_code(chain: &mut Chain, code: Vec<u8>, layout: u16) -> Trial {
+    let terms = Upgrade::new(stepwise_types::Hash::of(&code), chain.state.height() + 60, layout);
+    assert_eq!(chain.decide(Action::Upgrade(terms)), None);
+    assert_eq!(chain.govern(vec![Message::Upload(code)]), 1);
+    new_trial(chain)
+}
+
+#[test]
+fn a_call_that_reads_a_new_register_is_compared_with_its_count_at_that_call() {
+    let depot = |name| {
+        std::fs::read(format!("{}/../../testing/fixtures/depot/{name}.wasm", env!("CARGO_MANIFEST_DIR")))
+            .unwrap()
+    };
+    let open = |at: usize| json!({"open": {"account": format!("a{at}"), "country": "DE"}});
+    let limit = || json!({"set_limit": {"account": "a1", "limit": "5"}});
+    // The module drops the limit once the owner has over 20 accounts.
+    for blocks in [vec![vec![open(20), limit()]], vec![vec![open(20)], vec![limit()]]] {
+        let mut chain = Chain::of_code(&depot("depot"));
+        chain.block(0, &Vec::from_iter((0..20).map(open)));
+        let mut trial = authorize_code(&mut chain, depot("depot-2-waits"), 2);
+        shadow(&mut trial, &mut chain, &[limit()]);
+        let TrialCoverage { calls, skipped_calls, uncompared_calls, findings, .. } = trial.coverage();
+        assert_eq!([calls, skipped_calls, uncompared_calls, findings], [1, 0, 0, 0]);
+        blocks.iter().for_each(|calls| shadow(&mut trial, &mut chain, calls));
+        assert_eq!(kinds(&trial), ["header.limit-diverges"]);
+        assert!(trial.log().objection().is_some());
+    }
+}
+
+#[test]
+fn the_fold_of_a_large_account_is_held_to_every_declaration() {
+    let module = code("marrow-v3");
+    let (described, mut section) = (stepwise_inspect::describe(&module).unwrap().unwrap(), Vec::new());
+    stepwise_inspect::embed(&mut section, &described);
+    let lost = r#"old.currency.trim() + "\0" + (if old.amount == 424242 { key + key } else { key })"#;
+    for (place, declared, kind) in [
+        ("/expectations/conversion/entry_key", json!(lost), "entry-gone"),
+        (
+            "/expectations/conversion/added_count",
+            json!("old_entries.count(|it| it.amount == 424242)"),
+            "entry-added",
+        ),
+        (
+            "/expectations/conversion/values",
+            json!({"header.money": "old", "header.hold_counts": "[]"}),
+            "header.hold_counts",
+        ),
+    ] {
+        let (mut json, mut code) = (json!(described), module.strip_suffix(&section[..]).unwrap().to_vec());
+        *json.pointer_mut(place).unwrap() = declared;
+        let description = stepwise_inspect::Description::from_json(json.to_string().as_bytes()).unwrap();
+        stepwise_inspect::embed(&mut code, &description);
+        let mut accounts = accounts(1, 3000);
+        accounts[0].2[5] = MARK;
+        let mut chain = Chain::on_v2(&accounts);
+        let mut trial = authorize_code(&mut chain, code, 3);
+        convert_all(&mut trial, &chain);
+        assert!(
+            kinds(&trial).contains(&kind) && trial.log().objection().is_some(),
+            "{:?}",
+            trial.log().findings
+        );
+    }
+}
+
+#[test]
+fn a_fold_that_gives_an_entry_only_with_the_next_passes_in_parts() {
+    let mut chain = Chain::on_v2(&accounts(1, 3000));
+    let mut trial = begin(&mut chain, "faulty/marrow-v3-split");
+    convert_all(&mut trial, &chain);
+    assert_eq!(kinds(&trial), [""; 0]);
+}
+
+#[test]
+fn only_a_validator_whose_report_no_quorum_counts_on_puts_off_its_shadow_run() {
+    let mut chain = Chain::new(&accounts(1, 0));
+    authorize(&mut chain, "marrow-v2", |terms| terms);
+    let sequence = chain.state.system().pending.as_ref().unwrap().sequence;
+    for (ready, putting_off) in [(0..2, 0), (2..3, 1), (3..4, 0)] {
+        chain.govern(chain.ready_for(sequence, ready));
+        let validators = chain.state.epoch().validators.iter();
+        assert_eq!(
+            validators.filter(|it| notice::may_put_off_shadow(&chain.state, Some(it.identity))).count(),
+            putting_off
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a call on a giant account stays uncompared")]
+fn known_issue_a_call_on_a_giant_account_is_compared_in_a_fold() {
+    let mut chain = Chain::on_v2(&accounts(2, 17_000));
+    let mut trial = begin(&mut chain, "marrow-v3");
+    shadow(&mut trial, &mut chain, &[release_hold("a0", 7)]);
+    assert!(trial.coverage().has_every_call(), "known issue: a call on a giant account stays uncompared");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a motion need not name the module that it replaces")]
+fn known_issue_an_upgrade_that_names_no_replaced_module_is_refused() {
+    let mut chain = Chain::new(&accounts(1, 0));
+    let refusal = chain.decide(Action::Upgrade(Upgrade { replaces: None, ..chain.terms("marrow-v2") }));
+    assert!(refusal.is_some(), "known issue: a motion need not name the module that it replaces");
 }

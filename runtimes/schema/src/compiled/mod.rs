@@ -79,7 +79,19 @@ impl Comparison {
             (None, None) => {}
             _ => return None,
         }
-        let paired = self.pair(&frame, new)?;
+        let added = self.paired_or_added(&frame, old, new)?;
+        (old_header.is_none() || self.added_count.get(&frame)? == added as i128).then_some(())
+    }
+
+    /// Vouches for some entries of the `whole` old account and for those that they became. Gives how many of these are added.
+    pub fn entries(&self, account: &str, whole: Items, old: Items, new: Items) -> Option<usize> {
+        let (header, entries) = whole.split_header();
+        self.paired_or_added(&self.frame(account, header, entries)?, old, new)
+    }
+
+    #[inline]
+    fn paired_or_added(&self, frame: &Frame, old: Items, new: Items) -> Option<usize> {
+        let paired = self.pair(frame, old, new)?;
         let added = new.len() - paired.count;
         for index in (0..new.len()).filter(|index| added > 0 && !paired.has(*index)) {
             new.with(index, |is| {
@@ -87,13 +99,7 @@ impl Comparison {
                 self.added.as_ref()?.holds(&frame)
             })??;
         }
-        (old_header.is_none() || self.added_count.get(&frame)? == added as i128).then_some(())
-    }
-
-    /// Vouches for the old entries and their successors alone.
-    pub fn entries(&self, account: &str, old: Items, new: Items) -> Option<()> {
-        let (header, old) = old.split_header();
-        self.pair(&self.frame(account, header, old)?, new.split_header().1).map(drop)
+        Some(added)
     }
 
     #[inline]
@@ -104,9 +110,9 @@ impl Comparison {
     }
 
     #[inline]
-    fn pair(&self, account: &Frame, new: Items) -> Option<Paired> {
+    fn pair(&self, account: &Frame, old: Items, new: Items) -> Option<Paired> {
         let mut paired = Paired::default();
-        account.entries.try_for_each(|was| {
+        old.try_for_each(|was| {
             let frame = account.with(RECORD, self.old[1].checked(was.body)?, was.key?);
             if self.dropped.as_ref().map_or(Some(0), |dropped| dropped.get(&frame))? != 0 {
                 return Some(());
@@ -206,8 +212,9 @@ impl Upgrade {
         judge(compiled.and_then(|it| it.whole(account, old, new)), &|report| {
             self.interpret(account, old, new, report);
         });
-        judge(compiled.and_then(|it| it.entries(account, old, new)), &|report| {
-            self.interpret_entries(account, old, new, report);
+        let [was, is] = [old, new].map(|it| it.split_header().1);
+        judge(compiled.and_then(|it| it.entries(account, old, was, is)).map(drop), &|report| {
+            self.interpret_part(account, old, was, is, report);
         });
         for invariant @ Invariant { compiled, .. } in &self.new.invariants {
             judge(compiled.as_ref().and_then(|it| it.holds(account, new)), &|report| {

@@ -4,14 +4,15 @@
 //! calls left it, so a leader can delay a call but cannot invent one. Past the last record that is due, the cursor
 //! starts again. So a record whose call fails, or that cannot be read yet, holds up no other.
 
-use crate::{Fault, State, System, calls::Calls};
+use crate::{Fault, State, System, Traced, calls::Calls, registers};
 use std::collections::BTreeSet;
+use stepwise_state::Range;
 use stepwise_types::{
     Outcome,
     due::{Due, MAX_PASSED, MAX_SKIPPED, Overdue},
 };
-use stepwise_vm::Signer;
 use stepwise_vm::abi::{Listed, Register};
+use stepwise_vm::{PlaceRef, Signer};
 
 /// The kind of every scheduled call, for a hold. Each also has its schedule's name as a kind.
 pub const KIND: &str = "due";
@@ -153,14 +154,57 @@ impl<'s> Cursor<'s> {
 
     /// The text of the call for the record that it passed last.
     fn call(&self) -> String {
-        let place = listed(self.last).place;
-        let [schedule, account] = [self.schedule.name(), place.account].map(serde_json::Value::from);
-        let entry = place.entry.map(|key| format!(r#","entry":"{}""#, hex::encode(key))).unwrap_or_default();
-        format!(r#"{{"{KIND}":{{"schedule":{schedule},"account":{account}{entry}}}}}"#)
+        call_for(&self.schedule, listed(self.last).place)
     }
 }
 
+fn call_for(schedule: &Register, place: PlaceRef<'_>) -> String {
+    let [schedule, account] = [schedule.name(), place.account].map(serde_json::Value::from);
+    let entry = place.entry.map(|key| format!(r#","entry":"{}""#, hex::encode(key))).unwrap_or_default();
+    format!(r#"{{"{KIND}":{{"schedule":{schedule},"account":{account}{entry}}}}}"#)
+}
+
+/// What some scheduled calls would do.
+pub struct TriedDue {
+    /// For each call its outcome, unless it would have to wait.
+    pub outcomes: Vec<Option<Outcome>>,
+    /// What those that succeed read and write.
+    pub trace: Vec<Traced>,
+    /// The state with the accounts that they leave.
+    pub state: State,
+}
+
 impl State {
+    /// The schedules that run, each with the number of its records.
+    pub fn schedules(&self) -> Result<Vec<(Register, u64)>, Fault> {
+        let size = |it: Register| Ok((it, self.tree().totals_under(Range::Cells, &[it.number])?.items));
+        complete(self.system()).map(size).collect()
+    }
+
+    /// The time and the call of the record that has so many `earlier` ones in a schedule.
+    pub fn scheduled_call(&self, schedule: Register, earlier: u64) -> Result<Option<(u64, String)>, Fault> {
+        let tree = self.tree();
+        let first =
+            tree.totals(Range::Cells).items - tree.totals_from(Range::Cells, &[schedule.number])?.items;
+        let cell = tree.nth(Range::Cells, first + earlier)?.filter(|(key, _)| key[0] == schedule.number);
+        let record = cell.and_then(|(key, _)| registers::listed(tree, schedule, &key).next()).transpose()?;
+        Ok(record.map(|it| {
+            let place = PlaceRef { account: &it.account, entry: it.entry.as_deref() };
+            (due_ms(Listed { key: &it.cell[1..], place }), call_for(&schedule, place))
+        }))
+    }
+
+    /// Runs scheduled calls at this time, outside any block.
+    pub fn try_scheduled(&self, time_ms: u64, texts: &[String]) -> Result<TriedDue, Fault> {
+        self.trying_at(time_ms, |mut calls| {
+            calls.tally.trace = Some(Vec::new());
+            let outcomes = texts.iter().map(|call| Ok(calls.run_alone(Signer::Schedule, call)?.ok()));
+            let outcomes = outcomes.collect::<Result<_, Fault>>()?;
+            let trace = calls.tally.trace.take().unwrap_or_default();
+            Ok(TriedDue { outcomes, trace, state: self.with_tree(calls.finish()?.tree) })
+        })
+    }
+
     /// The record that has been due the longest at `time_ms`, in each schedule that has one.
     pub fn due_by(&self, time_ms: u64) -> Result<Vec<Overdue>, Fault> {
         let mut overdue = Vec::new();

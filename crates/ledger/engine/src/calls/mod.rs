@@ -307,15 +307,24 @@ impl State {
         &self,
         work: impl FnOnce(&mut Calls<'_>) -> Result<T, Fault>,
     ) -> Result<T, Fault> {
+        self.trying_at(self.header().time_ms, |mut calls| work(&mut calls))
+    }
+
+    /// The same at another time.
+    fn trying_at<T>(
+        &self,
+        time_ms: u64,
+        work: impl FnOnce(Calls<'_>) -> Result<T, Fault>,
+    ) -> Result<T, Fault> {
         let (conversion, runtime) = (self.conversion()?, self.runtime()?);
-        let block = Block { height: self.height(), time_ms: self.header().time_ms };
+        let block = Block { height: self.height(), time_ms };
         let logic = Logic {
             runtime: &runtime,
             rules: self.rules(),
             inverse: self.inverse()?,
             definers: self.definers()?,
         };
-        work(&mut Calls::new(logic, self.stored(conversion.as_ref()), self.params(), block, u64::MAX)?)
+        work(Calls::new(logic, self.stored(conversion.as_ref()), self.params(), block, u64::MAX)?)
     }
 }
 

@@ -160,6 +160,14 @@ impl State {
         state
     }
 
+    /// This state as if its open migration had finished with these `accounts`, which a one-shot conversion has made.
+    /// It is for queries and for blocks that are never committed.
+    pub fn as_if_finished(&self, accounts: &Tree) -> Self {
+        let mut state = self.with_tree(accounts.with_range_of(Range::System, &self.tree));
+        Arc::make_mut(&mut state.system).migration = None;
+        state
+    }
+
     /// A [rehearsal's](Self::rehearsal) state, with so many blocks before the one that enacts the code.
     pub fn with_notice(&self, blocks: u64) -> Self {
         let mut state = self.clone();

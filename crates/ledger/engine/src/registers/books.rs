@@ -259,17 +259,23 @@ impl Books {
     #[inline]
     pub fn keep(&mut self, effects: &Effects) {
         for (effect, [key, amount, id]) in effects.changes() {
-            let line = self.cells.entry(Key::from_slice(key)).or_default();
-            if line.added.is_none()
-                && let Some(unpaid) = self.unpaid_pages.as_mut().and_then(|it| it.get_mut(&key[0]))
-            {
-                *unpaid = unpaid.saturating_sub(1);
-            }
-            line.added = Some(line.added.unwrap_or_default().wrapping_add(decode_amount(amount)));
-            if effect == Effect::List && self.listed.insert(Key::from_slice(key)) {
-                let id = String::from_utf8_lossy(id).into_owned();
-                self.ids.insert(Key::from_slice(&account_key(&id).0[..ACCOUNT_BYTES]), id);
-            }
+            self.add(key, decode_amount(amount), (effect == Effect::List).then_some(id));
+        }
+    }
+
+    /// Adds to one cell. That of an index comes with the id of the account that it has `listed`.
+    #[inline]
+    pub fn add(&mut self, key: &[u8], amount: Amount, listed: Option<&[u8]>) {
+        let line = self.cells.entry(Key::from_slice(key)).or_default();
+        if line.added.is_none()
+            && let Some(unpaid) = self.unpaid_pages.as_mut().and_then(|it| it.get_mut(&key[0]))
+        {
+            *unpaid = unpaid.saturating_sub(1);
+        }
+        line.added = Some(line.added.unwrap_or_default().wrapping_add(amount));
+        if let Some(id) = listed.filter(|_| self.listed.insert(Key::from_slice(key))) {
+            let id = String::from_utf8_lossy(id).into_owned();
+            self.ids.insert(Key::from_slice(&account_key(&id).0[..ACCOUNT_BYTES]), id);
         }
     }
 
@@ -351,7 +357,7 @@ impl Books {
     }
 
     /// A cell's amount after the calls so far.
-    fn amount(&mut self, tree: &Tree, key: &[u8]) -> Result<Amount, Fault> {
+    pub fn amount(&mut self, tree: &Tree, key: &[u8]) -> Result<Amount, Fault> {
         let line = self.cells.entry(Key::from_slice(key)).or_default();
         if line.stored.is_none() {
             line.stored = Some(decode_amount(&tree.get(Range::Cells, key)?.unwrap_or_default()));

@@ -30,17 +30,38 @@ pub struct TrialCoverage {
     pub compares: bool,
     /// The blocks that its shadow run has repeated.
     pub blocks: u64,
-    /// The blocks between those that it had no time for, or was away for.
+    /// The blocks whose parent state it no longer had. It has compared their calls on a later state, if it had the block.
     pub skipped_blocks: u64,
     /// The calls that it has compared.
     pub calls: u64,
-    /// The calls that the running code cannot read or breaks down on, or that need a large account in a fold.
+    /// The calls that it has not compared. Most mean nothing that an upgrade could change, such as one that the running
+    /// code cannot read.
     pub skipped_calls: u64,
+    /// Those of them that could show a difference. They need a large account in a fold, or a new register that it has not counted.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub uncompared_calls: u64,
     /// The failures and undeclared differences that it has found.
     pub findings: u64,
 }
 
 impl TrialCoverage {
+    /// Whether its shadow run has compared each call that could show a difference, on the state that the call ran on.
+    pub fn has_every_call(&self) -> bool {
+        self.skipped_blocks == 0 && self.uncompared_calls == 0
+    }
+
+    /// What follows a stored log or a message with this coverage. Releases before 0.10.0 wrote none.
+    pub fn trailer(&self) -> Vec<u8> {
+        self.uncompared_calls.to_le_bytes().into()
+    }
+
+    /// The same with what its `trailer` says. Without one, any skipped call may have mattered.
+    pub fn with_trailer(self, trailer: &[u8]) -> Self {
+        let uncompared_calls = trailer.first_chunk().map_or(self.skipped_calls, |it| u64::from_le_bytes(*it));
+        Self { uncompared_calls, ..self }
+    }
+
     /// The share of the items that has been tried. It is 100 only once all have.
     pub fn percent(&self) -> u64 {
         if self.complete { 100 } else { (self.items.saturating_mul(100) / self.total_items.max(1)).min(99) }
@@ -57,6 +78,9 @@ impl fmt::Display for TrialCoverage {
         write!(f, ", and {calls} calls in {blocks} blocks")?;
         if (*skipped_blocks, *skipped_calls) != (0, 0) {
             write!(f, "; {skipped_calls} calls and {skipped_blocks} blocks skipped")?;
+        }
+        if self.uncompared_calls > 0 {
+            write!(f, ", of which {} calls could show a difference", self.uncompared_calls)?;
         }
         if *findings > 0 {
             write!(f, "; findings: {findings}")?;

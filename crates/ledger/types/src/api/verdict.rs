@@ -183,7 +183,25 @@ impl PendingUpgrade {
             ),
             (true, _) => go(format!("The longest shadow run has compared {calls} calls in {blocks} blocks.")),
         };
-        vec![items, shadow]
+        [items, shadow].into_iter().chain(self.judge_gaps(&told)).collect()
+    }
+
+    /// One call that shows a difference stops the upgrade only if so many have compared it that no quorum is left.
+    fn judge_gaps(&self, told: &[TrialCoverage]) -> Option<VerdictReason> {
+        let enough = (self.validators.len().saturating_add(self.unlisted) + 1).saturating_sub(self.needed);
+        let (thorough, gapped): (Vec<&TrialCoverage>, Vec<_>) =
+            told.iter().partition(|it| it.has_every_call());
+        let best = gapped.into_iter().min_by_key(|it| (it.skipped_blocks, it.uncompared_calls))?;
+        let detail = format!(
+            "Validators that have compared every call: {}, and it takes {enough} to stop the upgrade. The best of the \
+             others has left out {} calls and {} blocks.",
+            thorough.len(),
+            best.uncompared_calls,
+            best.skipped_blocks
+        );
+        let remedy =
+            "Compare those with `stepwise rehearse --recorded`, on a snapshot from before the upload.";
+        (thorough.len() < enough).then(|| self.caution(detail, remedy))
     }
 }
 
@@ -248,6 +266,19 @@ mod tests {
         });
         assert_eq!(verdict.signal, Signal::NoGo);
         assert!(verdict.reasons.iter().all(|it| it.next_step == Some(CURE_OR_CANCEL)), "{verdict:?}");
+    }
+
+    #[test]
+    fn it_is_a_go_only_if_enough_validators_to_stop_it_have_compared_every_call() {
+        let gaps: [fn(&mut TrialCoverage); 2] = [|it| it.skipped_blocks = 1, |it| it.uncompared_calls = 1];
+        for gap in gaps {
+            let signals = [4, 5].map(|count| {
+                signal_after(None, |it| {
+                    it.validators[..count].iter_mut().flat_map(|it| &mut it.trial).for_each(gap)
+                })
+            });
+            assert_eq!(signals, [Signal::Go, Signal::Caution]);
+        }
     }
 
     #[test]

@@ -13,7 +13,10 @@ use crate::{
 };
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 use stepwise_engine::{Fault, Growth, Scheduled, State};
-use stepwise_trial::{Log, notice};
+use stepwise_trial::{
+    Log,
+    notice::{self, Report},
+};
 use stepwise_types::{Epoch, Protocol, PublicKey, SecretKey, governance::Action, quorum};
 
 /// Finds what would keep this node from a pending change.
@@ -97,9 +100,13 @@ impl Preparation {
                 let log = self.trials.log(&pending).unwrap_or_else(|| Log::new(&pending));
                 let obstacle = log.objection().or(obstacle.clone()).or(held);
                 let obstacle = obstacle.or_else(|| self.disk_obstacle(&state, &pending, growth));
-                if obstacle.is_none() && !notice::is_time_to_report(&state, log.coverage) {
-                    continue;
-                }
+                let is_ready = pending.reports.is_ready(&identity.public());
+                let obstacle = match (obstacle, notice::report(&state, &log, is_ready)) {
+                    (_, Report::Objection(late)) => log.objection().or(Some(late)),
+                    (Some(obstacle), _) => Some(obstacle),
+                    (None, Report::Ready) => None,
+                    (None, Report::Nothing) => continue,
+                };
                 let report = self.messages.report(&self.env.chain_id, identity, pending.sequence, obstacle);
                 // The engine refuses a report that adds nothing to what is on chain.
                 let _ = self.messages.admit(&state, report, true);

@@ -1,11 +1,10 @@
-//! How much each validator's trial has covered, by its own word. It is shown, and decides only who may skip blocks of the shadow run.
+//! How much each validator's trial has covered, by its own word. It is shown, and decides nothing.
 
 use crate::{env::Env, life::Life};
+use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 use stepwise_consensus::Link;
-use stepwise_engine::State;
-use stepwise_trial::notice;
 use stepwise_types::{PublicKey, api::TrialCoverage, encode};
 
 /// These messages share the governance link. As the length of a batch this is too large, so neither is taken for the other.
@@ -37,18 +36,12 @@ impl Coverages {
         said.filter(|said| said.0 == sequence).map(|said| said.1)
     }
 
-    /// Whether enough validators have compared more calls for this node to [leave that to them](notice::may_leave_shadow).
-    pub fn is_outdone(&self, state: &State, sequence: u64) -> bool {
-        let calls = |node| self.of(node, sequence).map_or(0, |it| it.calls);
-        let validators = &state.epoch().validators;
-        let others = validators.iter().map(|it| calls(Some(it.identity)));
-        notice::may_leave_shadow(calls(self.env.identity), others, validators.len())
-    }
-
     /// Takes a message from the governance link if it is of this kind.
     pub fn hear(&self, peer: PublicKey, message: &[u8]) -> bool {
-        let Some(said) = message.strip_prefix(&TAG) else { return false };
-        self.heard.lock().extend(borsh::from_slice(said).map(|said| (peer, said)));
+        let Some(mut rest) = message.strip_prefix(&TAG) else { return false };
+        if let Ok((sequence, coverage)) = Said::deserialize(&mut rest) {
+            self.heard.lock().insert(peer, (sequence, coverage.with_trailer(rest)));
+        }
         true
     }
 
@@ -58,7 +51,7 @@ impl Coverages {
             self.env.rest(self.env.block_time() * (1 + self.life.validators() as u32 / 20)).await;
             let pending = self.life.state().and_then(|state| Some(state.system().pending.as_ref()?.sequence));
             if let Some(said) = self.own.lock().filter(|said| Some(said.0) == pending) {
-                link.broadcast(encode(&(TAG, said)).into());
+                link.broadcast([encode(&(TAG, said)), said.1.trailer()].concat().into());
             }
         }
     }
@@ -79,9 +72,12 @@ mod tests {
             skipped_blocks: 5,
             calls: 6,
             skipped_calls: 7,
+            uncompared_calls: 6,
             findings: 8,
         };
         let said: Said = (1, coverage);
         assert_eq!(encode(&(TAG, said)), encode(&(u32::MAX - 1, [1u64, 2, 3], [1u8, 0], [4u64, 5, 6, 7, 8])));
+        assert_eq!(coverage.trailer(), encode(&6u64));
+        assert_eq!(coverage.with_trailer(&[]).uncompared_calls, 7, "an older release's word");
     }
 }

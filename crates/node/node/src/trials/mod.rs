@@ -1,7 +1,9 @@
 //! Runs the full trial and the shadow run of a pending upgrade, between blocks.
 
+mod backlog;
 mod coverage;
 
+pub use backlog::Backlog;
 pub use coverage::Coverages;
 pub use stepwise_trial::notice::{
     blocks_for_trial as trial_notice_blocks, blocks_for_usual as staging_notice_blocks,
@@ -11,7 +13,6 @@ pub use stepwise_trial::notice::{
 use crate::{blocks::Jobs, chain::Chain, env::Env, life::Life, priority::on_trial_threads};
 use parking_lot::Mutex;
 use std::{
-    collections::VecDeque,
     convert::Infallible,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
@@ -19,7 +20,7 @@ use std::{
 };
 use stepwise_engine::{Fault, Pending, State};
 use stepwise_producer::Producer;
-use stepwise_trial::{Log, Trial, notice, objection_to_repair};
+use stepwise_trial::{BLOCKS_TOGETHER, Log, Trial, notice, objection_to_repair};
 use stepwise_types::{Block, Height, api, postings::Postings};
 use tokio::sync::Notify;
 
@@ -28,9 +29,6 @@ const LOG_FILE: &str = "trial";
 
 /// The log is stored once in this many blocks, and whenever it has a new verdict.
 const STORING_BLOCKS: Height = 10;
-
-/// The shadow run skips blocks once it is further behind than this.
-const WAITING_BLOCKS: usize = 3;
 
 /// With its waits for cores and for the disk, a piece may last so many times as long as it should compute.
 const WAITING_FACTOR: u32 = 8;
@@ -44,14 +42,17 @@ pub fn try_repair(state: &State) -> Result<Option<String>, Fault> {
     tried.unwrap_or_else(|_| Ok(Some("the trial itself failed; see the node's log".to_owned())))
 }
 
+/// A block for the shadow run, with the state to repeat it on.
+type Waiting = (State, Block, Postings);
+
 pub struct Trials {
     env: Arc<Env>,
     chain: Arc<Chain>,
     life: Arc<Life>,
     jobs: Arc<Jobs>,
     coverages: Arc<Coverages>,
-    /// The latest states, while a trial should run. The block after each but the last waits for the shadow run.
-    states: Mutex<VecDeque<State>>,
+    /// The latest state, while a trial should run.
+    latest: Mutex<Option<State>>,
     bell: Notify,
     log: Mutex<Option<Log>>,
 }
@@ -64,8 +65,8 @@ impl Trials {
         jobs: Arc<Jobs>,
         coverages: Arc<Coverages>,
     ) -> Self {
-        let (states, bell, log) = Default::default();
-        Self { env, chain, life, jobs, coverages, states, bell, log }
+        let (latest, bell, log) = Default::default();
+        Self { env, chain, life, jobs, coverages, latest, bell, log }
     }
 
     /// Reads what an earlier process found.
@@ -89,23 +90,18 @@ impl Trials {
 
     /// Has the trial go on from this state, or rest if there is none.
     pub fn follow(&self, state: Option<&State>) {
-        let mut states = self.states.lock();
-        match state.filter(|state| notice::has_trial(state)) {
-            None => states.clear(),
-            Some(state) => {
-                let sequence = |state: &State| state.system().pending.as_ref().map(|it| it.sequence);
-                let recent = state.height().saturating_sub(WAITING_BLOCKS as Height)..state.height();
-                states.retain(|it| recent.contains(&it.height()) && sequence(it) == sequence(state));
-                states.push_back(state.clone());
-            }
+        *self.latest.lock() = state.filter(|state| notice::has_trial(state)).cloned();
+        // A node that is catching up will need its states. One that serves has refused the module.
+        if state.is_none() && self.life.serving().is_ok() {
+            self.life.backlog.release_below(Height::MAX);
         }
         self.bell.notify_one();
     }
 
     pub async fn run(&self) -> Infallible {
-        let (mut trial, mut stored_at) = (None, 0);
+        let (mut trial, mut taken, mut stored_at) = (None, 0, 0);
         loop {
-            let worked_at = self.work(&mut trial).await;
+            let worked_at = self.work(&mut trial, &mut taken).await;
             if let Some(stager) = self.jobs.producer(|producer| producer.stager()) {
                 stager.follow_trial(trial.as_ref().and_then(Trial::tried));
             }
@@ -124,29 +120,37 @@ impl Trials {
     }
 
     /// Does one piece of each run, so that neither starves the other. It gives the latest height, unless there was
-    /// nothing to do.
-    async fn work(&self, trial: &mut Option<Trial>) -> Option<Height> {
-        if self.states.lock().is_empty() {
+    /// nothing to do. The trial has `taken` the blocks up to that height.
+    async fn work(&self, trial: &mut Option<Trial>, taken: &mut Height) -> Option<Height> {
+        if self.latest.lock().is_none() {
             // It holds states, and with them their files.
             *trial = None;
             return None;
         }
         self.jobs.in_spare_time(self.env.block_time()).await;
-        let latest = self.states.lock().back().cloned()?;
+        let latest = self.latest.lock().clone()?;
         let (height, pending) = (latest.height(), latest.system().pending.clone()?);
         let log = self.log(&pending).unwrap_or_else(|| Log::new(&pending));
         trial.take_if(|trial| !trial.log().is_of(&pending));
-        let is_shadowing = trial.as_ref().is_some_and(Trial::is_shadowing);
-        // The sweep will wait for the slowest validator, and the upgrade needs no shadow run from that one.
+        if log.has_broken_down() {
+            self.life.backlog.release_below(Height::MAX);
+            return None;
+        }
+        let first = self.life.backlog.start()?;
+        if trial.is_none() {
+            *taken = log.shadowed.unwrap_or(first.height);
+        }
+        let room = trial.as_ref().map_or(BLOCKS_TOGETHER, Trial::room_for_blocks);
+        // The sweep will wait for the slowest validator, and the upgrade needs no report from that one.
         let is_late = !log.coverage.complete || self.jobs.producer(Producer::is_staging_without_rest);
         let gives_way =
-            is_late && latest.has_early_staging() && self.coverages.is_outdone(&latest, pending.sequence);
-        let block = if is_shadowing || gives_way { None } else { self.next_block().await };
-        if log.has_broken_down() || log.coverage.complete && !is_shadowing && block.is_none() {
+            is_late && latest.has_early_staging() && notice::may_put_off_shadow(&latest, self.env.identity);
+        let blocks = self.next_blocks(taken, height, if gives_way { 0 } else { room }).await;
+        if log.coverage.complete && blocks.is_empty() && !trial.as_ref().is_some_and(Trial::is_shadowing) {
             return None;
         }
         let (begun, earlier) = (trial.take(), log.clone());
-        let piece = move || on_trial_threads(|| piece(begun, earlier, &latest, block));
+        let piece = move || on_trial_threads(|| piece(begun, earlier, &latest, first, blocks));
         let start = self.env.host.elapsed();
         let done = self.env.host.blocking(|| catch_unwind(AssertUnwindSafe(piece))).await;
         let wall = self.env.host.elapsed() - start;
@@ -162,10 +166,19 @@ impl Trials {
         Some(height)
     }
 
-    /// The next block for the shadow run, with its parent's state. One that cannot be read is skipped.
-    async fn next_block(&self) -> Option<(State, Block, Postings)> {
-        let parent = Some(self.states.lock()).filter(|states| states.len() > 1)?.pop_front()?;
-        let (history, height) = (self.chain.history().ok()?, parent.height() + 1);
+    /// Up to so many blocks after those `taken`, as far as the `latest`. One that this node does not have is passed over.
+    async fn next_blocks(&self, taken: &mut Height, latest: Height, most: usize) -> Vec<Waiting> {
+        let mut blocks = Vec::new();
+        while *taken < latest && blocks.len() < most {
+            *taken += 1;
+            blocks.extend(self.waiting_block(*taken).await);
+        }
+        self.life.backlog.release_below(*taken);
+        blocks
+    }
+
+    async fn waiting_block(&self, height: Height) -> Option<Waiting> {
+        let (history, parent) = (self.chain.history().ok()?, self.life.backlog.parent_of(height)?);
         let block = self.env.blocking(&history, move |history| history.block(height)).await.ok()??;
         let postings = match block.body.due_calls() {
             0 => Postings::default(),
@@ -202,10 +215,12 @@ fn piece(
     begun: Option<Trial>,
     log: Log,
     latest: &State,
-    block: Option<(State, Block, Postings)>,
+    first: backlog::Start,
+    blocks: Vec<Waiting>,
 ) -> Result<Trial, Fault> {
     let mut trial = begun.map_or_else(|| Trial::resume(latest, log), Ok)?;
-    if let Some((parent, block, postings)) = block {
+    trial.begin_after(first.height, first.is_late);
+    for (parent, block, postings) in blocks {
         trial.shadow(&parent, block, &postings);
     }
     if trial.log().coverage.complete { trial.shadow_some() } else { trial.convert_some(latest) }?;

@@ -5,6 +5,7 @@
 //! kind in a row, since a processor that takes turns between two modules keeps neither in its caches.
 
 use super::{
+    gains::Given,
     lists,
     records::{Pair, names_account},
 };
@@ -15,7 +16,7 @@ use stepwise_engine::{
     AccountRun,
     item::{self, SETTINGS},
 };
-use stepwise_inspect::Item;
+use stepwise_inspect::{Item, ROWS};
 use stepwise_state::{Batch, Range};
 use stepwise_types::Layout;
 use stepwise_vm::{Abort, Block, Failure, Ledger, PlaceRef, Stop, Viewer, line};
@@ -130,12 +131,17 @@ impl<'a> Alike<'a> {
         Self { pair, shown, answers: shown.subjects.iter().map(|it| is_plain(it).then_some(0)).collect() }
     }
 
-    /// For each subject, the number of its answers if all those and all its rows are alike.
-    pub fn answers(mut self, mut viewers: [&mut Viewer; 2]) -> Result<Vec<Option<u64>>, Error> {
+    /// For each subject, the number of its answers if all those and all its rows are alike. It notes the fields of those as `given`.
+    pub fn answers(
+        mut self,
+        mut viewers: [&mut Viewer; 2],
+        given: &mut Given,
+    ) -> Result<Vec<Option<u64>>, Error> {
         let (questions, mut request) = (&self.pair.terms.questions, String::new());
         for of_entries in [false, true] {
             let mut kinds = Vec::<(&str, Texts<usize>)>::new();
             for ((subject, _), row) in self.rows(&mut viewers, of_entries)?.iter() {
+                given.note(ROWS[usize::from(of_entries)], row);
                 questions.each_about(row, of_entries, &mut request, |name, request| {
                     // Many rows may share any other query, which is then made only once.
                     self.answers[subject].take_if(|_| !names_account(request));
@@ -146,7 +152,9 @@ impl<'a> Alike<'a> {
                     kinds[kind].1.push(subject, request);
                 });
             }
-            kinds.iter().try_for_each(|(_, requests)| self.ask(&mut viewers, requests).map(drop))?;
+            for (name, requests) in &kinds {
+                self.ask(&mut viewers, requests)?.iter().for_each(|(_, answer)| given.note(name, answer));
+            }
         }
         if self.shown.are_whole && questions.lists {
             self.lists(&mut viewers)?;

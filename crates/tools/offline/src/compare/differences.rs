@@ -1,6 +1,7 @@
 //! How two answers or rows differ.
 
-use serde_json::{Map, Value};
+use serde_json::Value;
+use stepwise_inspect::{gained_fields, includes};
 
 /// The characters of a value that a finding shows.
 const SHOWN_CHARACTERS: usize = 120;
@@ -49,6 +50,8 @@ pub struct Differences {
     pub breaking: Vec<Difference>,
     /// The fields that only the new one has, or that hold such fields.
     pub added_fields: Vec<String>,
+    /// The path of each such field at any depth, as in `.terms.limit`, and its value.
+    pub gains: Vec<(String, Value)>,
 }
 
 impl Differences {
@@ -61,8 +64,13 @@ impl Differences {
         if old == new {
             return Self::default();
         }
-        let object = |text| serde_json::from_str::<Map<String, Value>>(text).ok();
-        let (Some(old), Some(new)) = (object(old), object(new)) else {
+        let parsed = [old, new].map(|text| serde_json::from_str::<Value>(text).unwrap_or_default());
+        let gains = gained_fields("", &parsed[0], &parsed[1]).into_iter();
+        let gains = Vec::from_iter(gains.map(|(path, value)| (path, value.clone())));
+        let [Value::Object(old), Value::Object(new)] = &parsed else {
+            if parsed[0].is_array() && includes(&parsed[1], &parsed[0]) {
+                return Self { gains, ..Self::default() };
+            }
             let [was, is] = direction.in_time([old, new]);
             let suffix = match (was, is) {
                 ("null", _) => "-added",
@@ -87,17 +95,13 @@ impl Differences {
                 .map(describe)
                 .collect(),
             added_fields: new.iter().filter(is_added).map(|(name, _)| name.clone()).collect(),
+            gains,
         }
     }
 }
 
 fn keeps(old: &Value, new: Option<&Value>) -> bool {
-    match (old, new) {
-        (Value::Object(old), Some(Value::Object(new))) => {
-            old.iter().all(|(name, value)| keeps(value, new.get(name)))
-        }
-        _ => Some(old) == new,
-    }
+    new.is_some_and(|new| includes(new, old))
 }
 
 /// The start of a long text.

@@ -2,7 +2,7 @@
 
 use super::{
     Comparison,
-    questions::hold_in,
+    gains::Given,
     records::{Pair, Side},
 };
 use crate::{
@@ -83,6 +83,7 @@ impl Comparison<'_> {
     /// Most folds keep the entries' order. If so and all their rows and answers are alike, it compares the headers too.
     fn same_rows_in_order(&mut self, pair: &Pair, [was, is]: [&Large; 2]) -> Result<bool, Error> {
         let (is_alike, mut answers) = (AtomicBool::new(was.entries == is.entries), 0);
+        let mut given = Given::default();
         let work = |parts: Span<usize>| {
             let (first, old, cursor) =
                 (was.entries_before(parts.start), was.read(parts)?, is.cursor(Default::default()));
@@ -94,16 +95,19 @@ impl Comparison<'_> {
                 });
             }
             cursor.check()?;
-            let answers = pair.alike_entries(&was.name, [&old, &new])?.into_iter().sum::<Option<u64>>();
+            let (answers, given) = pair.alike_entries(&was.name, [&old, &new])?;
+            let answers = answers.into_iter().sum::<Option<u64>>();
             is_alike.fetch_and(answers.is_some(), Relaxed);
-            Ok(answers.unwrap_or(0))
+            Ok((answers.unwrap_or(0), given))
         };
-        in_order(was.shares().take_while(|_| is_alike.load(Relaxed)), work, |more| {
+        in_order(was.shares().take_while(|_| is_alike.load(Relaxed)), work, |(more, fields)| {
             answers += more;
+            given.merge(fields);
             Ok(())
         })?;
         if is_alike.load(Relaxed) {
             self.checked += answers;
+            self.given.merge(given);
             with_excerpts(pair, [was, is], None, |sides| {
                 self.same_rows(pair, sides, &mut HashSet::new(), None)
             })?;
@@ -111,7 +115,7 @@ impl Comparison<'_> {
         Ok(is_alike.into_inner())
     }
 
-    /// A fold may give a hold any key. So the records of both sides are sorted by what makes two the same, and compared in groups.
+    /// A fold may give an entry any key. So the records of both sides are sorted by what makes two the same, and compared in groups.
     fn same_folded_rows(&mut self, pair: &Pair, sides: [&Large; 2], stays_parked: bool) -> Result<(), Error> {
         let (mut sorter, unexported) = (ItemSorter::new(ItemSorter::ACCOUNT_BYTES)?, AtomicUsize::new(0));
         for (side, account) in sides.into_iter().enumerate().take(if stays_parked { 1 } else { 2 }) {
@@ -126,13 +130,9 @@ impl Comparison<'_> {
                     records.iter().filter(|it| side == 0 && it.exported.is_err()).count(),
                     Relaxed,
                 );
+                let owner = (account.name.as_str(), Some(account.header_item()?.body));
                 Ok(Vec::from_iter(records.iter().map(|record| {
-                    // With its length first, a number sorts as its key probably does.
-                    let identity = match record.row().and_then(hold_in).filter(|_| account.name != SETTINGS) {
-                        Some(hold) => [&[0, hold.len() as u8], hold.as_bytes()].concat(),
-                        None => [&[1], record.entry.unwrap_or_default()].concat(),
-                    };
-                    (identity, ENTRY_PREFIX_BYTES + record.body.len())
+                    (pair.identity(side, owner, record), ENTRY_PREFIX_BYTES + record.body.len())
                 })))
             };
             let mut places = 0usize..;
@@ -192,7 +192,7 @@ fn with_excerpts(
     let [was, is] = [(0, &mut old), (1, &mut new)].map(|(side, reader)| {
         reader.open_excerpt(&units[side], &cursors[side], places.is_none()).map(|opened| Side {
             opened,
-            state: pair.states[side],
+            state: pair.asked[side],
             block,
         })
     });

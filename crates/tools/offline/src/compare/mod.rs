@@ -9,6 +9,8 @@
 mod alike;
 mod calls;
 mod differences;
+mod finished;
+mod gains;
 mod invariants;
 mod large;
 mod lists;
@@ -16,6 +18,7 @@ mod modules;
 mod pass;
 mod questions;
 mod records;
+mod scheduled;
 pub mod script;
 mod terms;
 mod writes;
@@ -24,10 +27,12 @@ pub use calls::{Rules, Sides, account_in, with_large_accounts_converted};
 pub use differences::{Differences, Direction, shortened};
 pub use invariants::Invariants;
 pub use modules::{NO_SCHEMA, Review, UNSHOWN};
+pub use questions::name_of;
 pub use terms::{Terms, code, description_of};
 
 use crate::{Error, Finding, Findings, ledger::scan::part};
 use differences::Difference;
+use gains::{Gain, Given, MAX_PATHS};
 use indicatif::HumanCount;
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt};
@@ -62,6 +67,10 @@ pub struct Comparison<'a> {
     pub checked: u64,
     /// Those that the new side refused.
     pub refused: u64,
+    /// Those that only the old side did.
+    pub unanswered: u64,
+    /// What else was not compared, in words.
+    pub left_out: Vec<String>,
     /// The records that were compared field by field.
     pub records: u64,
     /// Whether either side has a record that does not convert.
@@ -76,6 +85,9 @@ pub struct Comparison<'a> {
     pub first_accounts: BTreeMap<String, String>,
     /// The fields that only the new code's answers and rows have.
     pub added_fields: BTreeMap<String, u64>,
+    /// The same at any depth, by their path and by the kind that they would be if the old code gave them elsewhere.
+    gains: BTreeMap<(String, String), Gain>,
+    given: Given,
     /// The items on which the old code's `export` fails.
     pub unexported: Findings,
     /// The entries without a row under the old and the new code, in the units where those differ.
@@ -109,14 +121,25 @@ impl<'a> Comparison<'a> {
         unexported.into_iter().chain(rowless)
     }
 
-    /// The added fields that no example has had to state.
-    pub fn not_covered(&self, terms: &Terms) -> Option<String> {
+    /// Says so if queries were not compared, though no parked item explains that. Such a run does not pass.
+    pub fn unexplained_gap(&self) -> Option<String> {
+        let count = self.refused + self.unanswered;
+        (count > 0 && !self.has_parked).then(|| format!("queries that could not be compared: {count}"))
+    }
+
+    /// What was not compared, and the added fields that no example has had to state.
+    pub fn not_covered(&self, terms: &Terms) -> impl Iterator<Item = String> + use<> {
+        let count = self.refused + self.unanswered;
+        let refused = (count > 0 && self.has_parked)
+            .then(|| format!("{count} queries that need a parked item, or a register that waits for one"));
         let is_unstated = |field: &&String| match terms.upgrade {
             Some(_) => field.starts_with("exported-"),
             None => !field.starts_with("after-calls"),
         };
         let fields = Vec::from_iter(self.added_fields.keys().filter(is_unstated));
-        (!fields.is_empty()).then(|| format!("what the author meant by the added fields {fields:?}"))
+        let fields =
+            (!fields.is_empty()).then(|| format!("what the author meant by the added fields {fields:?}"));
+        self.left_out.clone().into_iter().chain(refused).chain(fields)
     }
 
     /// Counts differences of one kind, and says whether that kind is accepted.
@@ -140,6 +163,10 @@ impl<'a> Comparison<'a> {
         }
         self.checked += other.checked;
         self.refused += other.refused;
+        self.unanswered += other.unanswered;
+        self.left_out.extend(other.left_out);
+        self.given.merge(other.given);
+        other.gains.into_iter().for_each(|(key, gain)| self.gain(key, gain.count, || gain.first));
         self.records += other.records;
         self.has_parked |= other.has_parked;
         self.fields.merge(other.fields);
@@ -152,6 +179,29 @@ impl<'a> Comparison<'a> {
         other.changes.into_iter().for_each(|(kind, change)| _ = self.count(kind, change.count));
         for (field, count) in other.added_fields {
             *self.added_fields.entry(field).or_default() += count;
+        }
+    }
+
+    fn gain(&mut self, key: (String, String), count: u64, first: impl FnOnce() -> Finding) {
+        if self.gains.len() < MAX_PATHS || self.gains.contains_key(&key) {
+            self.gains.entry(key).or_insert_with(|| Gain { count: 0, first: first() }).count += count;
+        }
+    }
+
+    /// Keeps the fields that an answer or a row has gained. `name` starts their paths, and `subject` their kinds.
+    fn keep_gains(
+        &mut self,
+        [subject, name]: [&str; 2],
+        found: &Differences,
+        at: impl Fn(String) -> Finding,
+    ) {
+        for (path, value) in &found.gains {
+            let outermost = path.split(['.', '[', ']']).find(|it| !it.is_empty()).unwrap_or_default();
+            let direction = self.direction;
+            self.gain((format!("{name}{path}"), format!("{subject}.{outermost}")), 1, || {
+                let [was, is] = direction.in_time(["missing".to_owned(), shortened(&value.to_string())]);
+                at(format!("`{}` was {was}, and is {is}", path.trim_start_matches('.')))
+            });
         }
     }
 
@@ -169,10 +219,24 @@ impl<'a> Comparison<'a> {
         first
     }
 
-    fn judge(&mut self, subject: &str, account: &str, item: impl Fn() -> String, old: Answer, new: Answer) {
+    fn judge(&mut self, query: &str, account: &str, item: impl Fn() -> String, old: Answer, new: Answer) {
+        self.judge_as([query, query], account, item, old, new)
+    }
+
+    /// The kinds of the differences start with `subject`.
+    fn judge_as(
+        &mut self,
+        [subject, query]: [&str; 2],
+        account: &str,
+        item: impl Fn() -> String,
+        old: Answer,
+        new: Answer,
+    ) {
         self.refused += u64::from(new.is_none());
+        self.unanswered += u64::from(old.is_none() && new.is_some());
         let (Some(old), Some(new)) = (old, new) else { return };
         self.checked += 1;
+        old.iter().for_each(|answer| self.given.note(query, answer));
         let differences = match (&old, &new) {
             _ if old == new => return,
             (Ok(old), Ok(new)) => Differences::between(old, new, self.direction),
@@ -188,13 +252,15 @@ impl<'a> Comparison<'a> {
                 Differences::whole("-answered", format!("is now answered, and was rejected: {reason}"))
             }
         };
+        let finding = |reason| Finding { item: item(), account: account.to_owned(), reason };
+        self.keep_gains([query, query], &differences, finding);
         if let Some(reason) = self.unaccepted(subject, differences) {
-            self.answers.push(Finding { item: item(), account: account.to_owned(), reason });
+            self.answers.push(finding(reason));
         }
     }
 }
 
-/// An answer or a rejection, or nothing if the item is parked or its account is large and not converted.
+/// An answer or a rejection, or nothing if it needs what is parked, or what a migration has yet to make.
 type Answer = Option<Result<String, String>>;
 
 /// Whether a call trapped, or the host failed it. Only the host's reasons are coded, such as that it would create money.

@@ -7,10 +7,13 @@ use super::{
     calls::account_in,
     differences::{Differences, shortened},
     finding,
+    finished::Finished,
+    gains::{Given, SETTINGS_ROW},
     questions::{hold_in, name_of},
 };
 use crate::{
     Error, Finding,
+    folder::Folder,
     ledger::{
         leash::Leash,
         lookup::block_of,
@@ -25,7 +28,7 @@ use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 use stepwise_engine::{State, item::SETTINGS};
-use stepwise_inspect::Items;
+use stepwise_inspect::{Item, Items, ROWS};
 use stepwise_state::{Batch, Range};
 use stepwise_vm::Block;
 
@@ -45,24 +48,42 @@ impl Side<'_> {
     }
 }
 
-/// What makes an old and a new record the same one.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Identity<'a> {
-    Header,
-    /// A fold may give it another key.
-    Hold(&'a str),
-    Keyed(&'a [u8]),
-}
-
 /// The same stored items, under the old and the new code.
 pub(super) struct Pair<'a> {
     pub terms: &'a Terms,
     pub states: [&'a State; 2],
+    /// Those that answer a query which reads more than one account.
+    pub asked: [&'a State; 2],
     pub logics: [Logic; 2],
     pub folds: bool,
 }
 
 impl<'a> Pair<'a> {
+    /// What makes an old record (`side` 0) and a new one the same in a fold, which may give an entry another key. That
+    /// is the key which the author declares. Without a schema it is the id of a hold.
+    pub fn identity(
+        &self,
+        side: usize,
+        (account, header): (&str, Option<&[u8]>),
+        record: &Record,
+    ) -> Vec<u8> {
+        let Some(key) = record.entry else { return Vec::new() };
+        let declared = match &self.terms.upgrade {
+            _ if account == SETTINGS => None,
+            Some(upgrade) if side == 0 => {
+                let header = header.map(|body| Item { key: None, body });
+                upgrade.successor_key(account, header, Item { key: Some(key), body: record.body })
+            }
+            Some(_) => None,
+            None => match record.row().and_then(hold_in) {
+                // With its length first, a number sorts as its key probably does.
+                Some(hold) => return [&[0, hold.len() as u8], hold.as_bytes()].concat(),
+                None => None,
+            },
+        };
+        [&[1], declared.as_deref().unwrap_or(key)].concat()
+    }
+
     /// Compares some items of an account one by one.
     pub fn same_items<'i>(
         &self,
@@ -90,21 +111,27 @@ impl<'a> Pair<'a> {
             None => Ok::<_, Error>(None),
         };
         let converted = [convert(&self.logics[0])?, convert(&self.logics[1])?];
-        let answers =
+        let (answers, given) =
             self.alike_entries(account, converted.each_ref().map(|it| it.as_ref().unwrap_or(stored)))?;
         let doubtful = stored.iter().zip(&answers).filter(|(_, answers)| answers.is_none());
         let doubtful =
             Vec::from_iter(doubtful.map(|((key, value), _)| (key.to_vec(), value.to_vec().into())));
         let mut found = self.same_items(doubtful.iter().map(|entry| (Range::Entries, entry)), false)?;
+        found.given.merge(given);
         found.checked += answers.iter().flatten().sum::<u64>();
         Ok(found)
     }
 
     /// For each place in two lists of an account's entries, the number of answers if those and the rows are alike.
-    pub fn alike_entries(&self, account: &str, sides: [&Batch; 2]) -> Result<Vec<Option<u64>>, Error> {
+    pub fn alike_entries(
+        &self,
+        account: &str,
+        sides: [&Batch; 2],
+    ) -> Result<(Vec<Option<u64>>, Given), Error> {
         let layouts = self.logics.each_ref().map(|logic| logic.current.manifest().layout);
         let (shown, mut readers) = (Shown::entries(account, sides, layouts)?, self.readers()?);
-        Alike::new(self, &shown).answers(readers.each_mut().map(Reader::viewer))
+        let mut given = Given::default();
+        Ok((Alike::new(self, &shown).answers(readers.each_mut().map(Reader::viewer), &mut given)?, given))
     }
 
     pub fn readers(&self) -> Result<[Reader<'a>; 2], Error> {
@@ -118,21 +145,44 @@ impl<'a> Pair<'a> {
         units: [&'s Unit; 2],
     ) -> Result<[Side<'s>; 2], Error> {
         let side = |opened, state| Side { opened, state, block: block_of(self.states[0]) };
-        Ok([side(old.open(units[0])?, self.states[0]), side(new.open(units[1])?, self.states[1])])
+        Ok([side(old.open(units[0])?, self.asked[0]), side(new.open(units[1])?, self.asked[1])])
     }
 }
 
 impl Comparison<'_> {
     /// Compares the fields, the row and the answers of every record. The two states store the same items.
+    ///
+    /// If a query needs what only the finished migration has, it converts the ledger in `scratch`, and compares again.
     pub fn every_record<T: Send>(
         &mut self,
         terms: &Terms,
-        [old, new]: [&State; 2],
+        (states, scratch): ([&State; 2], &Folder),
         leash: Option<&Leash>,
         host: impl FnOnce(&Rider) -> Result<T, Error> + Send,
     ) -> Result<T, Error> {
-        let logics = [Logic::of(old)?, Logic::of(new)?];
-        let pair = Pair { terms, states: [old, new], folds: logics[1].folds(), logics };
+        let logics = [Logic::of(states[0])?, Logic::of(states[1])?];
+        let pair = Pair { terms, states, asked: states, folds: logics[1].folds(), logics };
+        let mut found = self.fresh();
+        let hosted = found.pass_over_records(&pair, leash, host)?;
+        if found.unexplained_gap().is_some() {
+            let finish = |side: usize| Finished::of(states[side], &pair.logics[side], scratch);
+            let finished = [finish(0)?, finish(1)?];
+            let asked = [0, 1].map(|side| finished[side].as_ref().map_or(states[side], |it| &it.state));
+            found = self.fresh();
+            found.pass_over_records(&Pair { asked, ..pair }, None, |_| Ok(()))?;
+        }
+        self.merge(found);
+        self.judge_gains(terms);
+        Ok(hosted)
+    }
+
+    fn pass_over_records<T: Send>(
+        &mut self,
+        pair: &Pair,
+        leash: Option<&Leash>,
+        host: impl FnOnce(&Rider) -> Result<T, Error> + Send,
+    ) -> Result<T, Error> {
+        let (terms, [old, new], tree) = (pair.terms, pair.asked, pair.states[0].tree());
         for request in &terms.questions.fixed {
             let item = || format!("query {}", shortened(request));
             self.judge(
@@ -143,9 +193,9 @@ impl Comparison<'_> {
                 answer(new, request)?,
             );
         }
-        let hasten = |side: usize| pair.logics[side].hasten_for(old.tree());
+        let hasten = |side: usize| pair.logics[side].hasten_for(tree);
         beside(|| hasten(0), || hasten(1))?;
-        let small = |found: &mut Self, part: Part| found.same_accounts(&pair, part);
+        let small = |found: &mut Self, part: Part| found.same_accounts(pair, part);
         let described = serde_json::to_string(&terms.new).unwrap_or_default();
         let inputs = (
             [old.system(), new.system()],
@@ -155,11 +205,11 @@ impl Comparison<'_> {
             terms.direction as u8,
         );
         self.every_account(
-            old.tree(),
+            tree,
             ("comparing records", inputs),
             leash,
             small,
-            |found, account| found.same_large(&pair, account),
+            |found, account| found.same_large(pair, account),
             host,
         )
     }
@@ -174,7 +224,8 @@ impl Comparison<'_> {
         let runs = converted.each_ref().map(|run| run.as_ref().unwrap_or(stored));
         let layouts = pair.logics.each_ref().map(|logic| logic.current.manifest().layout);
         let shown = Shown::accounts(runs, layouts)?;
-        let answers = Alike::new(pair, &shown).answers(readers.each_mut().map(Reader::viewer))?;
+        let answers =
+            Alike::new(pair, &shown).answers(readers.each_mut().map(Reader::viewer), &mut self.given)?;
         for (index, answers) in answers.into_iter().enumerate() {
             if let Some(answers) = answers {
                 let (account, items) = (shown.name(index), [0, 1].map(|side| shown.items(index, side)));
@@ -262,9 +313,18 @@ impl Comparison<'_> {
     ) -> Result<(), Error> {
         let (account, old) = (was.opened.account, was.opened.records()?);
         let mut new = if is.opened.is_parked { Vec::new() } else { is.opened.records()? };
+        for (row, is_entry) in old.iter().filter_map(|it| Some((it.row()?, it.entry.is_some()))) {
+            self.given.note(row_name(account, is_entry), row);
+        }
         if !is.opened.is_parked {
+            let header = was.opened.unit.items().next().transpose()?.filter(|it| it.entry.is_none());
             let own = AtomicUsize::new(old.iter().filter(|record| record.exported.is_err()).count());
-            self.same_records(account, &old, &new, pair.folds, unexported.unwrap_or(&own));
+            self.same_records(
+                pair,
+                (account, header.map(|it| it.body)),
+                [&old, &new],
+                unexported.unwrap_or(&own),
+            );
         }
         if new.iter().filter_map(Record::row).eq(old.iter().filter_map(Record::row)) {
             new.clear();
@@ -290,17 +350,16 @@ impl Comparison<'_> {
     /// Pairs the old records with the new ones, and compares each pair and each that is left over.
     fn same_records(
         &mut self,
-        account: &str,
-        old: &[Record],
-        new: &[Record],
-        folds: bool,
+        pair: &Pair,
+        (account, header): (&str, Option<&[u8]>),
+        [old, new]: [&[Record]; 2],
         unexported: &AtomicUsize,
     ) {
         let is_same = |(was, is): (&Record, &Record)| was.row().is_some() && was.exported == is.exported;
         if old.len() == new.len() && old.iter().zip(new).all(is_same) {
             return;
         }
-        if !folds || account == SETTINGS {
+        if !pair.folds || account == SETTINGS {
             // These keep their keys and their order.
             let differing = old.iter().zip(new).filter(|pair| !is_same(*pair));
             return differing.for_each(|(was, is)| self.same_record(account, Some(was), Some(is)));
@@ -309,16 +368,12 @@ impl Comparison<'_> {
         let mut rowless = [Vec::new(), Vec::new()];
         for (side, records) in without_equal_rows(old, new).into_iter().enumerate() {
             for record in records {
-                let hold = || Some(Identity::Hold(hold_in(record.row()?)?));
-                let identity = match record.entry {
-                    None => Identity::Header,
-                    Some(_) if record.exported.as_deref() == Ok("") => {
-                        rowless[side].push((record.entry, record.body));
-                        continue;
-                    }
-                    Some(key) => hold().unwrap_or(Identity::Keyed(key)),
-                };
-                unmatched.entry(identity).or_default()[side].push(record);
+                if record.entry.is_some() && record.exported.as_deref() == Ok("") {
+                    rowless[side].push((record.entry, record.body));
+                } else {
+                    unmatched.entry(pair.identity(side, (account, header), record)).or_default()[side]
+                        .push(record);
+                }
             }
         }
         if rowless[0] != rowless[1] {
@@ -369,11 +424,18 @@ impl Comparison<'_> {
             (was, is) => {
                 let differences =
                     Differences::between(was.unwrap_or("null"), is.unwrap_or("null"), self.direction);
-                self.unaccepted(&format!("exported-{subject}"), differences)
+                let subject = format!("exported-{subject}");
+                self.keep_gains([&subject, row_name(account, entry.is_some())], &differences, finding);
+                self.unaccepted(&subject, differences)
             }
         };
         reason.into_iter().for_each(|reason| self.rows.push(finding(reason)));
     }
+}
+
+/// What the paths of a row's fields start with.
+fn row_name(account: &str, is_entry: bool) -> &'static str {
+    if account == SETTINGS { SETTINGS_ROW } else { ROWS[usize::from(is_entry)] }
 }
 
 /// Most requests have it first, where it takes no search.

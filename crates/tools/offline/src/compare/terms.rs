@@ -2,7 +2,8 @@
 
 use super::{Direction, questions::Questions};
 use crate::Error;
-use stepwise_engine::State;
+use std::collections::BTreeSet;
+use stepwise_engine::{DUE_KIND, State};
 use stepwise_inspect::{Description, Upgrade};
 use stepwise_types::Hash;
 
@@ -47,6 +48,10 @@ pub struct Terms {
     pub repair: Option<Upgrade>,
     /// The old code's queries.
     pub questions: Questions,
+    /// The names of the calls that its members and operators can make.
+    pub calls: BTreeSet<String>,
+    /// The fields that its examples show in answers and rows.
+    pub example_fields: BTreeSet<String>,
 }
 
 impl Terms {
@@ -66,10 +71,14 @@ impl Terms {
             between(&was, if old.system().layout == new.system().layout { &is } else { &converting });
         let repair = between(&parked, &converting);
         let declared = upgrade.iter().chain(&repair).flat_map(Upgrade::accepted);
+        let is_name =
+            |path: &&String| !path.contains(['.', '[']) && ![DUE_KIND, "correct"].contains(&path.as_str());
         Ok(Self {
+            calls: was.iter().flat_map(|it| it.schema.calls.keys()).filter(is_name).cloned().collect(),
             direction,
             accepted: accepted.iter().cloned().chain(declared.map(|kind| direction.name_of(kind))).collect(),
             questions: Questions::of(old, first_described(old, [&old.system().code_hash])?.as_ref())?,
+            example_fields: was.iter().flat_map(Description::example_fields).collect(),
             new: is,
             upgrade,
             repair,

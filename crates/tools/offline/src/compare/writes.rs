@@ -5,7 +5,7 @@
 //! twice: by the conversion, and by the rules that keep it up.
 
 use super::{
-    Comparison, answer,
+    Comparison, LISTING, answer,
     calls::Rules,
     differences::{Differences, shortened},
     finding,
@@ -119,11 +119,11 @@ impl Comparison<'_> {
         requests: &BTreeSet<(&str, String)>,
         lists: bool,
     ) -> Result<(), Error> {
-        let mut compare = |request: &str, shown: fn(String) -> String| {
+        let mut compare = |name: &str, request: &str, shown: fn(String) -> String| {
             let [was, is] =
                 sides.each_ref().map(|state| Ok::<_, Error>(answer(state, request)?.map(|it| it.map(shown))));
-            self.judge(
-                "after-calls",
+            self.judge_as(
+                ["after-calls", name],
                 account,
                 || format!("query {} after calls", shortened(request)),
                 was?,
@@ -131,9 +131,9 @@ impl Comparison<'_> {
             );
             Ok::<_, Error>(())
         };
-        requests.iter().try_for_each(|(_, request)| compare(request, identity))?;
+        requests.iter().try_for_each(|(name, request)| compare(name, request, identity))?;
         // Rules that keep holds under new keys can list them under the old ones.
-        if lists { compare(&lists::request(account, None), ids_only) } else { Ok(()) }
+        if lists { compare(LISTING, &lists::request(account, None), ids_only) } else { Ok(()) }
     }
 
     /// Compares an account that was converted `later` than the calls with the one that was converted `first`.

@@ -17,6 +17,7 @@ use crate::{
     migrate::{reference, rivals::Rivals},
     remote::{Remote, Unusable},
     report::{show_not_covered, show_verdict},
+    verify::meaning::Judging,
     verify::{Meaning, Modules},
 };
 use calls::Record;
@@ -164,7 +165,8 @@ pub fn prepare_correction(
         }
     })?;
     trial.run(false)?;
-    let meaning = Meaning::of(&before, &Modules::correcting(now, code, &right)?, &options.accepted)?;
+    let judging = Judging { accepted: &options.accepted, scratch: &scratch };
+    let meaning = Meaning::of(&before, &Modules::correcting(now, code, &right)?, judging)?;
     let untried_calls = trial.effects.unread;
 
     let (tree, code_hash) = (tree.following(past.follows), right.hash());

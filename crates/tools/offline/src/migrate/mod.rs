@@ -16,6 +16,7 @@ use crate::{
     genesis,
     ledger::{parts::Rider, reader::Logic, scan::ledger_bytes},
     report::{show_not_covered, show_verdict},
+    verify::meaning::Judging,
 };
 use indicatif::HumanCount;
 use serde::Serialize;
@@ -90,7 +91,12 @@ pub fn migrate(snapshot: &Path, code: &[u8], options: MigrateOptions, out: &Path
     let (meaning, (tree, conversion)) = match overruled {
         Some(_) => (None, convert(None)?),
         None => {
-            let (meaning, made) = Meaning::of_module(state, code, &options.accepted, |it| convert(Some(it)))?;
+            let (meaning, made) = Meaning::of_module(
+                state,
+                code,
+                Judging { accepted: &options.accepted, scratch: &folder },
+                |it| convert(Some(it)),
+            )?;
             (Some(meaning), made)
         }
     };

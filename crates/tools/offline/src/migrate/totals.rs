@@ -7,14 +7,46 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
 };
-use stepwise_abi::{Holding, ROUNDING};
+use stepwise_abi::{Bucket, Holding, ROUNDING};
 use stepwise_engine::State;
+use stepwise_vm::Runtime;
 
-/// Marrow's buckets that add up to an asset's total.
-const MONEY_BUCKETS: [&str; 2] = ["available", "held"];
+/// The buckets of a module that describes none, as Marrow's did before modules could.
+const UNDESCRIBED: [Bucket; 3] = [Bucket::money("available"), Bucket::sum("held"), Bucket::detail("hold")];
 
-/// Marrow's bucket that counts `held` again, from the holds themselves.
-const REPEATED_BUCKET: &str = "hold";
+/// The most decimals by which a bucket's unit can be finer than its asset's.
+const FINEST: u8 = 18;
+
+/// How a bucket counts towards its asset's total.
+#[derive(Clone, Copy)]
+pub enum Counts {
+    /// In units that are finer by so many decimals.
+    FinerBy(u8),
+    /// Not at all, since it is a detail of another.
+    Never,
+}
+
+impl Counts {
+    /// Gives nothing for a bucket that is not among those `described`.
+    pub fn of(described: &[Bucket], name: &str) -> Option<Self> {
+        if !(1..=stepwise_abi::MAX_NAME_BYTES).contains(&name.len()) {
+            return None;
+        }
+        let decimals = |role: Bucket| (0..=FINEST).find(|it| described.contains(&role.finer_by(*it)));
+        match decimals(Bucket::detail(name)) {
+            Some(_) => Some(Self::Never),
+            None => decimals(Bucket::money(name)).or(decimals(Bucket::sum(name))).map(Self::FinerBy),
+        }
+    }
+}
+
+/// A number of units that are finer by so many `decimals`, with no more digits than it needs.
+pub fn in_decimal(units: I256, decimals: usize) -> String {
+    let digits = format!("{:0>1$}", units.unsigned_abs().to_string(), decimals + 1);
+    let (whole, fraction) = digits.split_at(digits.len() - decimals);
+    let (sign, fraction) = (if units < 0 { "-" } else { "" }, fraction.trim_end_matches('0'));
+    format!("{sign}{whole}{}{fraction}", if fraction.is_empty() { "" } else { "." })
+}
 
 /// The money in some items, by asset and then bucket. No count of items overflows 256 bits.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -131,28 +163,38 @@ pub struct Money {
 pub struct AssetChange {
     /// The currency or other asset.
     pub asset: String,
-    /// The change of all its buckets together, in decimal, with no money counted twice.
+    /// The change of all its buckets together, in decimal, with no money counted twice. A finer bucket can give it a fraction.
     pub change: String,
     /// The change of the supply that the ledger records for it, in decimal. It is 0 if there is no record.
     pub issued: String,
-    /// Whether every bucket that changed is known to count in the asset's unit, and so `change` is money.
+    /// Whether it is known how every bucket that changed counts. A module may be too old to describe its buckets.
     pub is_exact: bool,
 }
 
 impl Money {
-    /// `ends` are the supplies at H-1 and at F.
-    pub(crate) fn between(totals: Totals, ends: [&Supplies; 2]) -> Self {
+    /// `ends` are the supplies at H-1 and at F. The `code` that has counted the money describes its buckets.
+    pub(crate) fn between(totals: Totals, ends: [&Supplies; 2], code: &Runtime) -> Self {
+        Self::in_buckets(totals, ends, code.buckets())
+    }
+
+    fn in_buckets(totals: Totals, ends: [&Supplies; 2], described: Option<&[Bucket]>) -> Self {
         let mut assets = BTreeMap::new();
         for (asset, bucket, [before, after]) in totals.sums() {
             let (change, is_exact) = assets.entry(asset).or_insert((I256::ZERO, true));
-            if bucket != REPEATED_BUCKET && before != after {
-                *change += after - before;
-                *is_exact &= MONEY_BUCKETS.contains(&&*bucket);
+            let counts = Counts::of(described.unwrap_or(&UNDESCRIBED), &bucket);
+            if let Counts::FinerBy(decimals) = counts.unwrap_or(Counts::FinerBy(0)) {
+                *change += (after - before) * I256::from(10).pow((FINEST - decimals).into());
+                *is_exact &= before == after || described.is_some() || counts.is_some();
             }
         }
         let describe = |(asset, (change, is_exact)): (String, (I256, bool))| {
             let [before, after] = ends.map(|supplies| supplies.0.get(&asset).copied().unwrap_or_default());
-            AssetChange { asset, change: change.to_string(), issued: (after - before).to_string(), is_exact }
+            AssetChange {
+                asset,
+                change: in_decimal(change, FINEST.into()),
+                issued: (after - before).to_string(),
+                is_exact,
+            }
         };
         Self { changed_by_calls: assets.into_iter().map(describe).collect(), totals }
     }
@@ -209,5 +251,39 @@ impl Supplies {
             supplies.extend(row["supply"].as_str().and_then(|supply| Some((code, supply.parse().ok()?))));
         }
         Ok(Self(supplies))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn change(described: Option<&[Bucket]>, moved: &[(&str, i32)]) -> (String, bool) {
+        let mut totals = Totals::default();
+        moved.iter().for_each(|(bucket, by)| totals.after.add_to(b"ACME", bucket.as_bytes(), (*by).into()));
+        let found =
+            Money::in_buckets(totals, [&Supplies::default(); 2], described).changed_by_calls.remove(0);
+        (found.change, found.is_exact)
+    }
+
+    #[test]
+    fn money_is_counted_as_the_module_describes_its_buckets() {
+        let described =
+            [Bucket::sum("pledged"), Bucket::detail("pledge"), Bucket::money("accrued").finer_by(3)];
+        for (moved, expected) in [
+            (&[("free", -40), ("pledged", 40), ("pledge", 40)][..], "0"),
+            (&[("free", -80), ("pledged", 40), ("pledge", 40)], "-40"),
+            (&[("free", -5), ("hold", 5)], "0"),
+            (&[("free", -2), ("accrued", 2000)], "0"),
+            (&[("accrued", -50)], "-0.05"),
+        ] {
+            assert_eq!(change(Some(&described), moved), (expected.to_owned(), true), "{moved:?}");
+        }
+    }
+
+    #[test]
+    fn a_module_that_describes_none_is_counted_as_marrow() {
+        assert_eq!(change(None, &[("available", -5), ("held", 5), ("hold", 5)]), ("0".to_owned(), true));
+        assert_eq!(change(None, &[("points", 5)]), ("5".to_owned(), false));
     }
 }

@@ -1,6 +1,7 @@
 //! The live migration on a copy: the node's own block production and store, without the waits between blocks.
 
 mod calls;
+mod compared;
 mod disk;
 mod fit;
 mod machine;
@@ -26,7 +27,7 @@ pub use way_back::{Returned, unchecked_return};
 
 use crate::{
     Change, Converted, Error, Money, Overruled, Totals,
-    compare::{self, Comparison, INTENT, Invariants, Review, Rules, Sides, Terms, script::Played},
+    compare::{self, Comparison, INTENT, Invariants, Review, Rules, Sides, Terms},
     folder::Folder,
     ledger::{
         large::large_accounts,
@@ -45,14 +46,14 @@ use crate::{
     report::Spread,
     traffic::{
         STANDARD_RATE,
-        script::{self, Action, Step},
+        script::{self, Step},
     },
 };
 use calls::{Calls, Sample};
+use compared::Compared;
 use outlook::{Outlook, Slot};
 use pool::Pool;
 use std::{
-    collections::BTreeSet,
     fs::File,
     mem::take,
     num::NonZeroUsize,
@@ -64,7 +65,7 @@ use stepwise_chain::{History, Retention, Snapshot, Source};
 use stepwise_engine::State;
 use stepwise_state::{Store, TOLERATED_PERCENT, Writing};
 use stepwise_types::{
-    Genesis, Header, Params, Phase, Protocol, Transaction,
+    Genesis, Header, Params, Phase, Protocol,
     capacity::DEFAULT_CORES,
     governance::{Ceiling, Mode},
 };
@@ -174,7 +175,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         // The blocks wait for it until it is dropped.
         let leash = leash;
         let build = |rider: &Rider| Reference::build(&before, before.tree(), &logic, &scratch, Some(rider));
-        comparison.every_record(&terms, enacted.each_ref(), Some(&leash), build)
+        comparison.every_record(&terms, (enacted.each_ref(), &scratch), Some(&leash), build)
     };
     let run = || {
         let live =
@@ -199,8 +200,10 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let trial =
         TrialOutlook::of([&old.unhindered(params)?, &before], built.1.weight, suspects, &sample.calls)?;
     let played;
-    (outcomes.compared, played) =
-        compare_calls(&mut comparison, rules, (sides, &enacted[1], &forks), sample.calls, &script)?;
+    let finished = (built.1.failing.count == 0).then(|| built.0.tree());
+    let compared = Compared { sides, enacted: &enacted[1], store: &forks, finished };
+    (outcomes.compared, played, pool.scheduled.uncompared) =
+        compared.run(&mut comparison, rules, sample.calls, &script)?;
     pool.traps.merge(played.traps.clone());
     // An author's own list excuses no example that fails or is missing.
     review.problems.retain(|problem| {
@@ -212,8 +215,9 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let Offline { conversion, at_finish, disagreement } =
         run_offline(&before, rules, (&last, later_blocks), &history, built, (&mut comparison, were_kept))?;
     let ends = [&Supplies::of(old)?, &supplies];
-    let money = at_finish
-        .map(|after| Money::between(Totals { before: conversion.totals.after.clone(), after }, ends));
+    let money = at_finish.map(|after| {
+        Money::between(Totals { before: conversion.totals.after.clone(), after }, ends, &logic.current)
+    });
     let overruled = Overruled::of(old, &logic.current)?;
     let (exact, inexact): (Vec<_>, Vec<_>) =
         money.iter().flat_map(Money::unexplained).partition(|it| it.is_exact);
@@ -223,6 +227,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     // Recorded calls that fail are a chain's true load.
     let idle = pool.idle_traffic().filter(|_| options.rate > 0);
     let kinds = kinds.chain(idle.map(|it| (FAILING_TRAFFIC.into(), it)));
+    let kinds = kinds.chain(pool.waits.problem().map(|it| (waits::WAITS_FOR_REGISTER.into(), it)));
     let demands = Vec::from_iter(slots.iter().map(|slot| slot.demand));
     let ledger = (old.tree(), before.growth()?);
     let disk = DiskOutlook::of(&demands, peaks.staged_bytes, ledger, params.block_time(), options.disk);
@@ -242,6 +247,9 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let untried = (pool.writes.submitted == 0)
         .then(|| "there was no traffic, so the blocks' times are those of the migration alone".to_owned());
     let worst = costs.iter().max_by(|a, b| a.total_ms.total_cmp(&b.total_ms));
+    let has_parked = comparison.has_parked;
+    let gaps =
+        [outcomes.problem(options, has_parked), pool.scheduled.gap(has_parked), comparison.unexplained_gap()];
     let report = Rehearsal {
         passed: false,
         problems: Vec::new(),
@@ -309,7 +317,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         costs,
         returned,
     };
-    let uncompared = Vec::from_iter(outcomes.problem(options, comparison.has_parked));
+    let uncompared = Vec::from_iter(gaps.into_iter().flatten());
     let problems = [unaccepted, report::problems(&report, disagreement), uncompared].concat();
     Ok(Rehearsal { passed: problems.is_empty(), problems, ..report })
 }
@@ -323,30 +331,6 @@ fn read_script(options: &RehearseOptions, enacted: &[State; 2]) -> Result<Vec<St
     let steps =
         script::read(file, old.members().first().copied(), rate, |account| script::owner_in(old, account))?;
     compare::script::check(enacted.each_ref(), &steps).map(|()| steps)
-}
-
-/// Puts the sampled calls, and apart from them the script, to both sides. Gives the number of calls that both ran.
-fn compare_calls(
-    comparison: &mut Comparison,
-    rules: Rules,
-    (mut sides, enacted, store): (Sides, &State, &Store),
-    sample: Vec<Transaction>,
-    script: &[Step],
-) -> Result<(u64, Played), Error> {
-    let (mut calls, mut named) = (Vec::from_iter(sample.iter().map(|it| it.call.as_str())), BTreeSet::new());
-    for step in script {
-        match &step.action {
-            Action::Call(_, call) | Action::OperatorsCall(call) => calls.push(call),
-            Action::Read(query) => _ = named.insert(compare::account_in(query)),
-            Action::Settle => {}
-        }
-    }
-    if rules.logic.folds() {
-        named.extend(enacted.accounts_named(&calls)?.into_iter().flatten());
-        sides.states[1] = compare::with_large_accounts_converted(&sides.states[1], enacted, &named, store)?;
-    }
-    let played = comparison.same_script(rules, sides.after_a_block()?, script)?;
-    Ok((comparison.same_calls(rules, &mut sides, sample)?, played))
 }
 
 /// What a running validator holds beyond a fresh copy: the dead pages that its store tolerates, and

@@ -11,7 +11,7 @@ use stepwise_inspect::{accepts, changed_outcome};
 use stepwise_types::{Block, Hash, Outcome, Transaction, reason::in_words};
 
 /// Calls that have waited this many blocks are turned away, as a full pool would.
-const PATIENCE_BLOCKS: usize = 8;
+pub const PATIENCE_BLOCKS: usize = 8;
 
 #[derive(Default)]
 pub struct Pool {
@@ -94,11 +94,12 @@ impl Pool {
         for calls in &mut self.waiting {
             calls.retain(|call| !ran.contains(&call.id(chain_id)));
             self.waits.hold_back(state, calls)?;
-            self.writes.refused +=
-                calls.extract_if(.., |call| set_aside.contains(&call.id(chain_id))).count() as u64;
+            let aside = calls.extract_if(.., |call| set_aside.contains(&call.id(chain_id))).collect();
+            self.writes.refused += self.waits.set_aside(state, aside);
         }
         self.waits.follow(state);
-        self.writes.pending = self.backlog() + self.waits.held_back.len() as u64;
+        let waiting = self.waits.held_back.len() + self.waits.for_registers.len();
+        self.writes.pending = self.backlog() + waiting as u64;
         Ok(())
     }
 }

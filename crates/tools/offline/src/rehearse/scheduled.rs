@@ -33,6 +33,8 @@ pub struct Scheduled {
     pub over_budget_blocks: u64,
     /// The schedules that still had records due after those.
     pub unfinished: Vec<String>,
+    /// The calls of the snapshot's schedules that one of the two modules could not run, so that they were not compared.
+    pub uncompared: u64,
 }
 
 impl Scheduled {
@@ -61,6 +63,12 @@ impl Scheduled {
         let over = self.over_budget_blocks;
         let over = (over > 0).then(|| format!("blocks of scheduled calls over the budget: {over}"));
         self.failed.problem("scheduled calls that fail").into_iter().chain(over)
+    }
+
+    /// Says so if calls were not compared, though no parked item explains that.
+    pub(super) fn gap(&self, has_parked: bool) -> Option<String> {
+        let count = self.uncompared;
+        (count > 0 && !has_parked).then(|| format!("scheduled calls that could not be compared: {count}"))
     }
 
     pub(super) fn not_covered(&self) -> impl Iterator<Item = String> {

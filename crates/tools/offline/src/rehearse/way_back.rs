@@ -8,6 +8,7 @@ use crate::{
     meter::Meter,
     migrate::reference::Reference,
     report::{Spread, counters},
+    verify::meaning::Judging,
 };
 use serde::Serialize;
 use std::fmt;
@@ -57,7 +58,8 @@ pub(super) fn rehearse(
     let old = compare::code(state, &way.old_code)?;
     let unchecked = unchecked_return(&old, &compare::code(state, &way.inverses[0])?)?;
     let before = state.rehearsal_as(&old, Mode::Return, options.ceiling, params)?.map_err(Error::Refused)?;
-    let (meaning, logic) = (Meaning::of_return(&before, &options.accepted)?, Logic::of_next_block(&before)?);
+    let judging = Judging { accepted: &options.accepted, scratch };
+    let (meaning, logic) = (Meaning::of_return(&before, judging)?, Logic::of_next_block(&before)?);
     let (mut reference, reverted) = Reference::build(&before, before.tree(), &logic, scratch, None)?;
     let (enactment_height, meter) =
         (before.height() + 1, Meter::new("returning", ledger_items(before.tree()), "items"));

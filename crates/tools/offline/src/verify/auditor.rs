@@ -1,8 +1,8 @@
 //! Runs finalized blocks through the engine and, during a migration, through the offline reference.
 
 use super::{
-    Audit, CorrectionAudit, Enactment, EnactmentKind, Meaning, MigrationAudit, meaning::Modules, modules,
-    opening::Opening,
+    Audit, CorrectionAudit, Enactment, EnactmentKind, Meaning, MigrationAudit, meaning::Judging,
+    meaning::Modules, modules, opening::Opening,
 };
 use crate::{
     Converted, Error, Money, Totals,
@@ -129,6 +129,10 @@ impl<'r, 's, 'a> Auditor<'r, 's, 'a> {
         blocks.try_for_each(|block| self.replay(&block?, &runtime))
     }
 
+    fn judging(&self) -> Judging<'_> {
+        Judging { accepted: self.accepted, scratch: self.scratch }
+    }
+
     /// Opens the report of the migration that follows `before`.
     fn begin(
         &mut self,
@@ -235,7 +239,7 @@ impl<'r, 's, 'a> Auditor<'r, 's, 'a> {
         if from != to {
             self.scratch.grow(room_to_convert(state.tree(), &logic)?)?;
             if kind == EnactmentKind::Return {
-                let (meaning, built) = (Meaning::of_return(&state, self.accepted)?, self.turn_back(&logic)?);
+                let (meaning, built) = (Meaning::of_return(&state, self.judging())?, self.turn_back(&logic)?);
                 self.begin(&state, meaning, built)?;
             } else {
                 let modules = Modules::first(&state, code_hash)?;
@@ -265,7 +269,7 @@ impl<'r, 's, 'a> Auditor<'r, 's, 'a> {
             return Ok(());
         }
         let sound = self.replace_misreading().unwrap_or(self.state.system().code_hash);
-        let meaning = Meaning::of_rules(&self.state, sound, self.accepted)?;
+        let meaning = Meaning::of_rules(&self.state, sound, self.judging())?;
         let found = Vec::from_iter(meaning.problems(format!("the module of height {}", self.height() + 1)));
         let kinds = Vec::from_iter(meaning.changes.iter().filter(|it| !it.1.accepted).map(|it| it.0));
         let found = Vec::from_iter(found.iter().map(|it| format!("{it}; the kinds are {kinds:?}")));
@@ -292,8 +296,11 @@ impl<'r, 's, 'a> Auditor<'r, 's, 'a> {
             forward.discard(self.scratch)?;
             let [before, after] =
                 [&self.migration().conversions[0], &reverted].map(|it| it.totals.before.clone());
-            let money =
-                Money::between(Totals { before, after }, [&self.supplies, &Supplies::of(&self.state)?]);
+            let money = Money::between(
+                Totals { before, after },
+                [&self.supplies, &Supplies::of(&self.state)?],
+                &self.state.runtime()?,
+            );
             self.migration().money = Some(money);
         }
         self.report.migrations.last_mut().into_iter().for_each(|it| it.return_height = Some(height));
@@ -360,7 +367,7 @@ impl<'r, 's, 'a> Auditor<'r, 's, 'a> {
             before.merge(&self.migration().conversions[0].in_pots);
         }
         let supplies = [&self.supplies, &Supplies::of(&self.state)?];
-        self.migration().money = Some(Money::between(Totals { before, after }, supplies));
+        self.migration().money = Some(Money::between(Totals { before, after }, supplies, &logic.current));
         reference.discard(self.scratch)?;
         let (items, height, counted) = (header.migration, header.height, self.old_items);
         let migration = self.migration();

@@ -73,6 +73,14 @@ fn attempts_of(correcting: &Runtime) -> usize {
     1 + usize::from(correcting.manifest().audits_previous)
 }
 
+/// What every comparison of one run shares.
+#[derive(Clone, Copy)]
+pub struct Judging<'a> {
+    /// The kinds of difference that the caller accepts.
+    pub accepted: &'a [String],
+    pub scratch: &'a Folder,
+}
+
 /// How the records of H-1 read before and after their conversion.
 #[derive(Clone, Debug, Serialize)]
 pub struct Meaning {
@@ -97,6 +105,9 @@ pub struct Meaning {
     /// What could not be compared.
     #[serde(skip)]
     pub(crate) not_covered: Vec<String>,
+    /// What was not compared, and should have been.
+    #[serde(skip)]
+    gap: Option<String>,
     /// Whether the fields of both layouts are known.
     #[serde(skip)]
     pub(crate) has_schemas: bool,
@@ -104,15 +115,15 @@ pub struct Meaning {
 
 impl Meaning {
     /// `before` is the state of H-1.
-    pub(crate) fn of(before: &State, modules: &Modules, accepted: &[String]) -> Result<Self, Error> {
-        Ok(Self::along(before, modules, accepted, None, |_| Ok(()))?.0)
+    pub(crate) fn of(before: &State, modules: &Modules, judging: Judging) -> Result<Self, Error> {
+        Ok(Self::along(before, modules, judging, None, |_| Ok(()))?.0)
     }
 
     /// The same on a pass that `host` makes anyway.
     pub(crate) fn along<T: Send>(
         before: &State,
         modules: &Modules,
-        accepted: &[String],
+        judging: Judging,
         leash: Option<&Leash>,
         host: impl FnOnce(&Rider) -> Result<T, Error> + Send,
     ) -> Result<(Self, T), Error> {
@@ -121,7 +132,7 @@ impl Meaning {
         let (meaning, hosted) = Self::between(
             [before, &converted],
             modules.layout.as_ref(),
-            accepted,
+            judging,
             Direction::Forward,
             leash,
             host,
@@ -131,9 +142,9 @@ impl Meaning {
 
     /// `before` is the state of R-1, whose next block returns. The old code must answer for the reverted records as the
     /// new code does for these.
-    pub(crate) fn of_return(before: &State, accepted: &[String]) -> Result<Self, Error> {
+    pub(crate) fn of_return(before: &State, judging: Judging) -> Result<Self, Error> {
         let (mut meaning, ()) =
-            Self::between([&before.as_enacted()?, before], None, accepted, Direction::Return, None, |_| {
+            Self::between([&before.as_enacted()?, before], None, judging, Direction::Return, None, |_| {
                 Ok(())
             })?;
         // The new layout's invariants end here.
@@ -145,7 +156,7 @@ impl Meaning {
     }
 
     /// The block after `before` enacts code of the same layout, which must answer as the `earlier` module does.
-    pub(crate) fn of_rules(before: &State, earlier: Hash, accepted: &[String]) -> Result<Self, Error> {
+    pub(crate) fn of_rules(before: &State, earlier: Hash, judging: Judging) -> Result<Self, Error> {
         let old = if earlier == before.system().code_hash {
             before.clone()
         } else {
@@ -153,10 +164,14 @@ impl Meaning {
             let modules = Modules::load(before, earlier, converters)?;
             before.read_by(&modules.code, &modules.converters)?
         };
-        let (meaning, ()) =
-            Self::between([&old, &before.as_enacted()?], None, accepted, Direction::Forward, None, |_| {
-                Ok(())
-            })?;
+        let (meaning, ()) = Self::between(
+            [&old, &before.as_enacted()?],
+            None,
+            judging,
+            Direction::Forward,
+            None,
+            |_| Ok(()),
+        )?;
         // The invariants are judged at the layout's end, after any correction.
         Ok(Self { broken_invariants: Findings::default(), ..meaning })
     }
@@ -165,33 +180,34 @@ impl Meaning {
     pub(crate) fn of_module<T: Send>(
         state: &State,
         code: &[u8],
-        accepted: &[String],
+        judging: Judging,
         host: impl FnOnce(&Rider) -> Result<T, Error> + Send,
     ) -> Result<(Self, T), Error> {
         if state.system().open_migration().is_none() {
             let modules = Modules { code: code.to_vec(), converters: vec![code.to_vec()], layout: None };
-            return Self::along(state, &modules, accepted, None, host);
+            return Self::along(state, &modules, judging, None, host);
         }
         let enacting = state.rehearsal(code, Default::default(), *state.params())?.map_err(Error::Refused)?;
-        Self::between([state, &enacting.as_enacted()?], None, accepted, Direction::Forward, None, host)
+        Self::between([state, &enacting.as_enacted()?], None, judging, Direction::Forward, None, host)
     }
 
     /// The two states store the same items.
     fn between<T: Send>(
         [old, new]: [&State; 2],
         layout: Option<&Description>,
-        accepted: &[String],
+        judging: Judging,
         direction: Direction,
         leash: Option<&Leash>,
         host: impl FnOnce(&Rider) -> Result<T, Error> + Send,
     ) -> Result<(Self, T), Error> {
-        let terms = Terms::between(old, new, layout, accepted, direction)?;
+        let terms = Terms::between(old, new, layout, judging.accepted, direction)?;
         let mut comparison = Comparison::on(&terms);
-        let hosted = comparison.every_record(&terms, [old, new], leash, host)?;
+        let hosted = comparison.every_record(&terms, ([old, new], judging.scratch), leash, host)?;
         let meaning = Self {
             code_hash: new.system().code_hash,
             converters: Vec::new(),
             not_covered: comparison.warnings().chain(comparison.not_covered(&terms)).collect(),
+            gap: comparison.unexplained_gap(),
             has_schemas: terms.upgrade.is_some(),
             records_compared: comparison.records,
             different_fields: comparison.fields,
@@ -213,7 +229,11 @@ impl Meaning {
         ];
         let broken = self.broken_invariants.problem(&format!("records in which {whose} breaks an invariant"));
         let describe = move |what| format!("{what} that {whose} changes");
-        lists.into_iter().filter_map(move |(what, found)| found.problem(&describe(what))).chain(broken)
+        lists
+            .into_iter()
+            .filter_map(move |(what, found)| found.problem(&describe(what)))
+            .chain(broken)
+            .chain(self.gap.clone())
     }
 
     fn is_by(&self, modules: &Modules) -> bool {
@@ -239,7 +259,10 @@ pub fn audit(
         {
             let scratch = scratch()?;
             let before = state_at(enactment - 1, snapshot, || Ok(remote.clone()), &scratch)?;
-            let earlier = std::mem::replace(&mut migration.meaning, Meaning::of(&before, &last, accepted)?);
+            let earlier = std::mem::replace(
+                &mut migration.meaning,
+                Meaning::of(&before, &last, Judging { accepted, scratch: &scratch })?,
+            );
             let found = earlier.problems(migration.conversion_in_words());
             report.warnings.extend(found.map(|it| format!("until later code replaced it, there were {it}")));
         }

@@ -7,7 +7,7 @@
 
 mod auditor;
 mod corrections;
-mod meaning;
+pub(crate) mod meaning;
 mod modules;
 mod opening;
 mod report;
@@ -26,6 +26,7 @@ use crate::{
     folder::Folder,
     meter::Meter,
     migrate::reference,
+    migrate::totals::in_decimal,
     remote::{Remote, Unusable},
 };
 use auditor::Auditor;
@@ -65,10 +66,14 @@ pub struct VerifyOptions {
 
 /// Reads `ASSET=AMOUNT`.
 pub fn expected_change(text: &str) -> Result<(String, String), &'static str> {
-    let read = |(asset, amount): (&str, &str)| Some((asset.into(), amount.parse::<I256>().ok()?.to_string()));
+    let read = |(asset, amount): (&str, &str)| {
+        let (whole, fraction) = amount.split_once('.').unwrap_or((amount, ""));
+        let units = format!("{whole}{fraction}").parse::<I256>().ok();
+        Some((asset.into(), in_decimal(units.filter(|_| !whole.is_empty())?, fraction.len())))
+    };
     text.rsplit_once('=')
         .and_then(read)
-        .ok_or("give an asset and a whole number of its smallest unit, as in MRW=-500")
+        .ok_or("give an asset and a number of its smallest unit, as in MRW=-500")
 }
 
 /// As [`verify`], and unless `options` end it earlier, the blocks must reach as far as `nodes` say that the chain is.

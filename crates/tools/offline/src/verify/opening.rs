@@ -1,6 +1,6 @@
 //! Builds a migration's reference just behind the engine's sweep, so that the two read the state once.
 
-use super::{Meaning, Modules};
+use super::{Meaning, Modules, meaning::Judging};
 use crate::{
     Converted, Error,
     folder::{Folder, unnamed_file},
@@ -49,7 +49,7 @@ impl<'s> Opening<'s> {
         let build = move || {
             let build =
                 |rider: &Rider| Reference::build(&before, before.tree(), &logic, scratch, Some(rider));
-            Meaning::along(&before, &modules, accepted, Some(&leash), build)
+            Meaning::along(&before, &modules, Judging { accepted, scratch }, Some(&leash), build)
         };
         let thread = thread::Builder::new().stack_size(stepwise_vm::limits::THREAD_STACK_BYTES);
         let builder = thread.spawn_scoped(scope, build).map_err(Error::io("cannot start a thread"))?;

@@ -131,3 +131,28 @@ fn slow_and_restarted_validators_are_ready_only_after_a_complete_trial() {
         assert_eq!((ended.ending, ended.pending.reports.ready()), (Ending::Enacted, 4));
     });
 }
+
+#[test]
+fn slow_validators_compare_every_block_while_their_full_trial_runs() {
+    simulate_from(genesis_of(150_000, 100_000_000, 1_000_000), Protocol::newest(), 4, 414, async |cluster| {
+        cluster.sites.iter().for_each(|site| site.machine.set_work_time(BLOCK_TIME / 2));
+        cluster.decide(Action::Upgrade(Upgrade::new(Hash::of(MINTING), cluster.held(0) + 80, 2))).await;
+        cluster.node(0).govern(Message::Upload(MINTING.to_vec())).await.unwrap();
+        let upgrade = pending(cluster).unwrap();
+        // The first comes before the short check has ended, and the others keep every block busy.
+        let mut first = None;
+        for amount in [4242].into_iter().chain(1..10) {
+            let expires = cluster.held(0) + 20;
+            let calls = [amount].into_iter().chain([1; 40]).map(|it| transfer("a2", "a3", it));
+            let payments = Vec::from_iter(calls.map(|call| cluster.sign(expires, call)));
+            first.get_or_insert(cluster.node(0).submit(payments).await.remove(0).unwrap().to_string());
+            cluster.pass(BLOCK_TIME).await;
+        }
+        assert!(matches!(ending(cluster, &upgrade).await.ending, Ending::Lapsed(_)));
+        assert!(all_name(cluster, &upgrade, &first.unwrap()));
+        for index in ALL {
+            let coverage = cluster.node(*index).trial(&upgrade).unwrap().coverage;
+            assert!(coverage.has_every_call() && coverage.calls == 410, "node {index}: {coverage}");
+        }
+    });
+}

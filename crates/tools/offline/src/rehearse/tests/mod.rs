@@ -1,3 +1,4 @@
+mod depot;
 mod fit;
 mod large;
 mod schemas;
@@ -13,7 +14,10 @@ use crate::{
     },
     generate, migrate,
 };
-use std::{collections::BTreeMap, fs};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+};
 use stepwise_types::{Hash, PublicKey, governance::Action};
 
 /// A minute's block with few calls, so that no machine is near the budget.

@@ -1,0 +1,95 @@
+//! Runs the calls of each schedule that both modules have, under both, however far off they are due.
+
+use super::{
+    Comparison,
+    calls::{Rules, account_in, new_outcome},
+    shortened,
+    writes::written,
+};
+use crate::{Error, Finding};
+use stepwise_engine::State;
+use stepwise_inspect::accepts;
+
+/// Of a schedule with more records, so many are compared, evenly spread.
+const MAX_CALLS: u64 = 18_000;
+
+/// So many calls run in a row, at the time at which the last of them is due.
+const CALLS_TOGETHER: usize = 256;
+
+/// Some calls of a schedule, in the order in which they are due, each with that time.
+pub type DueCalls = Vec<(u64, String)>;
+
+impl Comparison<'_> {
+    /// The calls to compare, of each schedule. A schedule that is built anew must list its records at the old times.
+    pub fn scheduled_calls(&mut self, [old, new]: &[State; 2]) -> Result<Vec<DueCalls>, Error> {
+        let (mut all, successors) = (Vec::new(), new.schedules()?);
+        for (schedule, size) in old.schedules()? {
+            let name = schedule.name();
+            let Some((successor, new_size)) = successors.iter().find(|it| it.0.name() == name) else {
+                continue;
+            };
+            let (taken, mut calls) = (size.min(MAX_CALLS), DueCalls::new());
+            let mut moved = (size != *new_size).then(|| format!("had {size} records, and has {new_size}"));
+            for earlier in (0..taken).map(|number| number * size / taken) {
+                let Some((time_ms, call)) = old.scheduled_call(schedule, earlier)? else { continue };
+                if moved.is_none() && !successor.continues(&schedule) {
+                    let is = new.scheduled_call(*successor, earlier)?;
+                    let is_same =
+                        is.is_some_and(|it| it.0 == time_ms && account_in(&it.1) == account_in(&call));
+                    moved = (!is_same)
+                        .then(|| format!("had {call} due at {time_ms}, and has another call or time"));
+                }
+                calls.push((time_ms, call));
+            }
+            if let Some(reason) = moved.filter(|_| !self.count(format!("schedule.{name}"), 1)) {
+                self.outcomes.push(Finding {
+                    account: String::new(),
+                    item: format!("schedule `{name}`"),
+                    reason,
+                });
+            }
+            let left = size - taken;
+            self.left_out
+                .extend((left > 0).then(|| format!("{left} of the {size} calls of the schedule `{name}`")));
+            all.push(calls);
+        }
+        Ok(all)
+    }
+
+    /// Compares the outcomes and the writes of some scheduled calls. Gives how many of them a side could not run.
+    pub fn same_scheduled(&mut self, rules: Rules, sides: &[State; 2], due: &DueCalls) -> Result<u64, Error> {
+        let mut waiting = 0;
+        for together in due.chunks(CALLS_TOGETHER) {
+            let time_ms = together.iter().map(|it| it.0).fold(sides[0].header().time_ms, u64::max);
+            let mut calls = Vec::from_iter(together.iter().map(|it| it.1.clone()));
+            // A call that waits, or whose new outcome is accepted, is left out, so that it hides no other change.
+            let [was, is] = loop {
+                let tried =
+                    [sides[0].try_scheduled(time_ms, &calls)?, sides[1].try_scheduled(time_ms, &calls)?];
+                let mut outcomes = tried[0].outcomes.iter().zip(&tried[1].outcomes);
+                calls.retain(|_| match outcomes.next() {
+                    Some((Some(was), Some(is))) => !new_outcome(was, is)
+                        .is_some_and(|(kind, _)| accepts(self.accepted, &kind) && self.count(kind, 1)),
+                    _ => {
+                        waiting += 1;
+                        false
+                    }
+                });
+                if calls.len() == tried[0].outcomes.len() {
+                    break tried;
+                }
+            };
+            for (call, (was, is)) in
+                calls.iter().zip(was.outcomes.iter().flatten().zip(is.outcomes.iter().flatten()))
+            {
+                if let Some((kind, reason)) = new_outcome(was, is) {
+                    self.count(kind, 1);
+                    self.outcomes.push(Finding { account: account_in(call), item: shortened(call), reason });
+                }
+            }
+            let written = written(was.trace.iter().chain(&is.trace));
+            self.same_writes(rules, &sides[0], &[was.state, is.state], &written)?;
+        }
+        Ok(waiting)
+    }
+}
