@@ -179,6 +179,21 @@ fn a_damaged_base_is_replaced_once_an_upgrade_is_pending_and_a_damaged_state_is_
 }
 
 #[test]
+fn a_bad_sector_in_the_base_beside_a_damaged_state_loses_no_snapshot() {
+    let follower = Follower::at(100);
+    for entry in fs::read_dir(follower.snapshots.path().join("100/state")).unwrap() {
+        let path = entry.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        let middle = bytes.len() / 2 / 4096;
+        bytes.chunks_mut(4096).nth(middle).into_iter().for_each(|sector| sector.fill(0xa5));
+        fs::write(path, bytes).unwrap();
+    }
+    damage(&follower.machine);
+    follower.assert_archived(&follower.repair());
+    assert_eq!(follower.folders(), ["100", "108"]);
+}
+
+#[test]
 fn a_snapshot_that_cannot_be_made_is_an_alarm_until_an_earlier_one_is_supplied() {
     let (follower, other) = (Follower::at(100), Follower::at(50));
     damage_snapshot(&follower.snapshots.path().join("100"));

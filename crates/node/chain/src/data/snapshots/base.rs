@@ -1,6 +1,6 @@
 //! Keeping a base, and making the state before a migration from it. All of this runs beside the node's commits.
 
-use super::{check_room, folder, header_of, heights, make_room_for, owed, set_aside};
+use super::{check_room, folder, header_of, heights, make_room_for, owed, parity, set_aside};
 use crate::{Data, Error, HistoryArchive, Result, Snapshot, disks::committed_state, snapshot::Writer};
 use std::{fs, path::Path};
 use stepwise_engine::State;
@@ -63,8 +63,9 @@ impl Data {
                 dir.display()
             ));
         }
-        if self.base_for(dir, archive, height)?.is_none() {
-            self.copy_present(dir, &store)?;
+        match self.base_for(dir, archive, height)? {
+            Some(base) => parity::add(&folder(dir, base))?,
+            None => self.copy_present(dir, &store)?,
         }
         self.0.snapshot_alarm.lock().take_if(|_| lost.is_none());
         Ok(())
@@ -86,7 +87,7 @@ impl Data {
                 self.raise_alarm(format!("The snapshot of height {height} is missing, and is being made."));
                 self.open_checked(dir, base)?.map_or(Ok(()), |base| self.replay_from(dir, &base, height))?;
             } else if let Some(kept) =
-                unless_damaged(dir, height, Snapshot::open(folder(dir, height), self.runtimes()))?
+                unless_damaged(dir, height, |folder| Snapshot::open(folder, self.runtimes()))?
             {
                 wanted = before_migration(kept.state());
             }
@@ -123,8 +124,10 @@ impl Data {
     }
 
     fn open_checked(&self, dir: &Path, height: Height) -> Result<Option<Snapshot>> {
-        let opened = Snapshot::open(folder(dir, height), self.runtimes());
-        unless_damaged(dir, height, opened.and_then(|snapshot| snapshot.check(&|_| {}).map(|()| snapshot)))
+        unless_damaged(dir, height, |folder| {
+            let snapshot = Snapshot::open(folder, self.runtimes())?;
+            snapshot.check(&|_| {}).map(|()| snapshot)
+        })
     }
 
     /// Adds the snapshot that `finish` makes of a checked copy of `source`. A failure leaves nothing.
@@ -136,6 +139,7 @@ impl Data {
         self.current().and_then(|it| check_room(dir, source.disk_bytes(), (&it.state, &it.store)))?;
         let added = Writer::checked_copy(&unfinished, source).and_then(finish).and_then(|()| {
             let header = crate::Disks::peek(&unfinished)?.1;
+            parity::add(&unfinished)?;
             if make_room_for(dir, &header)? {
                 Writer::replace(&folder(dir, header.height), &unfinished)?;
             }
@@ -183,8 +187,21 @@ fn before_migration(state: &State) -> Option<Height> {
     state.system().migration.as_ref().map(|it| it.enacted_at - 1)
 }
 
-/// Sets a damaged snapshot aside. If an audit needs it, it is owed again.
-fn unless_damaged(dir: &Path, height: Height, opened: Result<Snapshot>) -> Result<Option<Snapshot>> {
+/// Mends a damaged snapshot, or else sets it aside. If an audit needs it, it is owed again.
+fn unless_damaged(
+    dir: &Path,
+    height: Height,
+    open: impl Fn(&Path) -> Result<Snapshot>,
+) -> Result<Option<Snapshot>> {
+    let folder = folder(dir, height);
+    let mut opened = open(&folder);
+    if opened.is_err() && parity::mend(&folder) {
+        tracing::error!(
+            height,
+            "a snapshot of the archive had bad sectors, which are mended; check the disk"
+        );
+        opened = open(&folder);
+    }
     match opened {
         Err(Error::Damaged(reason)) => {
             tracing::error!(height, "a snapshot of the archive is damaged, and is set aside: {reason}");

@@ -6,6 +6,7 @@
 mod base;
 mod legacy;
 mod owed;
+mod parity;
 
 use super::Current;
 use crate::{
