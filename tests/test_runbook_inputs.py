@@ -102,5 +102,5 @@ def test_a_folder_keeps_its_backup_and_the_record_of_an_upgrade_that_was_rolled_
         for again in [command, command, line(network, "marrow-v3", *ALL)]:
             ended = attempt(*again, cwd=tmp_path)
             assert ended.returncode != 0 and "== step 1 of" not in ended.stderr, ended.stderr
-            assert progress(network)["outcome"]["verdict"] != "passed"
+            assert progress(network)["outcome"]["verdict"] == "undone"
             assert progress(network)["decision"] == report["decision"]
