@@ -3,6 +3,7 @@
 import json
 import shutil
 
+import pytest
 from harness import PROGRAM, RUNTIMES, Devnet, attempt, eventually, fetch, follower, running
 
 ALL = ["--key=net/operators", "--yes"]
@@ -36,3 +37,16 @@ def test_a_sync_across_two_migrations_raises_an_alarm_until_a_base_gives_both_sn
             assert ready.returncode == 3 and f"snapshot of height {back - 1}" in ready.stdout, ready.stdout
             away.rename(archive / str(base))
             eventually("both snapshots", lambda: {upgrade - 1, back - 1} <= kept() and not has_alarm())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the command takes the nodes' word for the chain"
+)
+@pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
+def test_known_issue_no_snapshot_is_saved_on_a_nodes_word_alone(devnet):
+    chain = devnet.run("status")["chain_id"]
+    named = devnet.run("snapshot", "save", "--out=named", "--chain-id", chain)["trusted"]
+    ended = attempt(
+        "--json", "snapshot", "save", "--out=unnamed", "--node", devnet.apis[0], cwd=devnet.folder
+    )
+    assert ended.returncode != 0 or json.loads(ended.stdout)["trusted"] == named

@@ -41,6 +41,17 @@ fn passes_both(chain: &mut Chain, actions: [Action; 2], in_one_block: bool) -> b
 }
 
 #[test]
+#[should_panic(expected = "known issue: a correction does not name its snapshot")]
+fn known_issue_the_chain_refuses_a_correction_that_no_suspension_or_list_has_covered() {
+    let (mut chain, correct) = held(stepwise_types::Protocol::newest().version);
+    assert_eq!(chain.decide(Action::Lift(None)), None);
+    chain.block(0, &[stepwise_fixtures::ledger::transfer("a0", "a1", 1)]);
+    chain.govern(approvals(&chain.motion(correct), 0..3));
+    let authorized = chain.state.system().open_correction();
+    assert!(authorized.is_none(), "known issue: a correction does not name its snapshot");
+}
+
+#[test]
 fn a_call_that_is_refused_for_a_correction_does_not_run() {
     let (mut chain, correct) = held(3);
     let before = chain.state.header().ledger_root;

@@ -372,6 +372,15 @@ fn blocks_that_a_new_home_archived_beneath_a_mount_point_count_as_a_gap_until_a_
 }
 
 #[test]
+#[should_panic(expected = "known issue: a new archive looks like a bare mount point")]
+fn known_issue_a_new_home_prunes_nothing_before_its_archives_disk_is_mounted() {
+    let data = follower(&Machine::at(0), &MemDisk::new());
+    advance(&data, LAST).unwrap();
+    let _ = archive_and_prune(&data, true);
+    assert!(data.history().first() <= Some(1), "known issue: a new archive looks like a bare mount point");
+}
+
+#[test]
 fn archiving_goes_on_once_a_file_of_another_branch_is_moved_away() {
     let (_, disk) = archived(&[100]);
     forge(&disk, FIRST_FILE, 100);

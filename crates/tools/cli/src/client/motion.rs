@@ -22,7 +22,7 @@ use stepwise_client::{
 };
 use stepwise_types::{
     Hash, Signing,
-    api::Governance,
+    api::{Cause, Governance},
     governance::{Action, Approval, Mode, Upgrade},
 };
 use stepwise_vm::Manifest;
@@ -316,8 +316,10 @@ fn ask(mut terminal: impl BufRead) -> anyhow::Result<()> {
 /// Submits approvals of one motion, and reports once they are on chain.
 pub async fn submit(approvals: &[Approval], connection: &Connection, output: Output) -> anyhow::Result<()> {
     let tally = match (governance::submit(&connection.for_writing()?, approvals).await, approvals.first()) {
-        (Err(failure @ governance::Failure::Request(_)), Some(Approval { motion, .. })) => {
-            return Err(failure).context(format!(
+        (Err(governance::Failure::Request(error)), Some(Approval { motion, .. }))
+            if !error.is(Cause::BadMessage) =>
+        {
+            return Err(governance::Failure::Request(error)).context(format!(
                 "motion {} is not known to be decided. Approvals that have reached a node may count until height {}, \
                  and the same command is safe to repeat",
                 motion.hash(),
