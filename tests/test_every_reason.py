@@ -155,9 +155,12 @@ def test_motions_that_cannot_be_carried_out(tmp_path):
             {"capacity": {"capacity": 0, "height": FAR}},
         )
         for passed, refused in [
-            (upgrade(), [upgrade(), block_time(100), correct(1)]),
+            (upgrade(), [upgrade(), correct(1)]),
             ("cancel", []),
-            (roster(add_operators=[net.new_key("operator")]), [roster(add_operators=[net.new_key("other")])]),
+            (
+                roster(add_operators=[net.new_key("operator")]),
+                [roster(add_operators=[net.new_key("other")]), block_time(100)],
+            ),
             ("cancel", []),
             ({"hold": None}, [{"lift": "transfer"}]),
         ]:

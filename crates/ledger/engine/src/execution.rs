@@ -105,6 +105,11 @@ impl<'a> Execution<'a> {
         if self.messages >= places || bytes > MAX_GOVERNANCE_BYTES {
             return Ok(Err(MessageError::Early("the block's share for governance is full".into())));
         }
+        if self.system.rules().keeps_upgrade_terms
+            && let Err(refusal) = crate::governance::schedule::terms::check(&self.system, message)
+        {
+            return Ok(Err(refusal));
+        }
         let checked = match self.governance.check(&self.system, &self.stored, message)? {
             Ok(checked) => checked,
             Err(error) => return Ok(Err(error)),
@@ -161,7 +166,11 @@ impl<'a> Execution<'a> {
     /// Whether a message would do no harm as the block's next one.
     pub fn is_harmless(&self, message: &Message) -> Result<bool, Fault> {
         let decision = |number| self.decision(number);
-        Ok(caution(&self.system, decision, message)?.and(self.parent.check_hold(message)?).is_ok())
+        let keeps_terms = crate::governance::schedule::terms::check(&self.system, message);
+        Ok(caution(&self.system, decision, message)?
+            .and(keeps_terms)
+            .and(self.parent.check_hold(message)?)
+            .is_ok())
     }
 
     fn decision(&self, number: u64) -> Result<Option<Decision>, Fault> {

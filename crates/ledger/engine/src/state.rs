@@ -421,6 +421,7 @@ impl State {
         }
         let harmless =
             crate::governance::caution::caution(&self.system, |number| self.decision(number), message)?;
+        let harmless = harmless.and(crate::governance::schedule::terms::check(&self.system, message));
         let harmless = harmless.and(self.check_keyed_member(message)?);
         Ok(harmless.and(self.check_hold(message)?).and_then(|()| self.check_admission(message)))
     }

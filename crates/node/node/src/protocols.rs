@@ -38,6 +38,10 @@ const RAISE_BLOCKS: Height = 16;
 /// A connected peer that has been silent for this many periods may have gone back to an older release.
 const SILENT_PERIODS: u32 = 3;
 
+/// How long a validator that is away holds a raise back. It may come back with any release, but some validator of a large
+/// network may always be away.
+const ABSENCE_PATIENCE: Duration = Duration::from_secs(24 * 60 * 60);
+
 /// The oldest release that may vote beside this one, and the protocol that it brought.
 const OLDEST_RELEASE: &str = "0.8.0";
 const OLDEST_RELEASES_PROTOCOL: u32 = 5;
@@ -64,11 +68,23 @@ impl Protocols {
         known.iter().copied().rfind(is_due).map(Message::Raise)
     }
 
-    /// Whether this node has heard for itself that a raise to `protocol` stops no validator, and that none objects.
+    /// Whether a raise to `protocol` stops no payment, and this node has heard for itself that no validator stands against it.
     pub fn all_consent(&self, state: &State, protocol: Protocol) -> bool {
-        protocol.rules().is_ok_and(|rules| rules.raises_itself)
-            && self.lacking(state, protocol).is_some_and(|lacking| lacking.is_empty())
-            && self.keeping(state).is_empty()
+        let Ok(rules) = protocol.rules() else { return false };
+        // Such a chain goes as far as it can without suspending its members' calls. That lets it replace the module.
+        let is_unchecked =
+            !state.rules().holds_unchecked_modules && state.runtime().is_ok_and(|it| it.buckets().is_none());
+        let is_offered = if is_unchecked { !rules.holds_unchecked_modules } else { rules.raises_itself };
+        // The release that brought an earlier protocol cannot read a raise.
+        let needed = if rules.raises_itself { protocol } else { Protocol::newest() };
+        let (adverts, now) = (self.adverts.lock(), self.env.host.elapsed());
+        let consents = |key: PublicKey| match Some(key) == self.env.identity {
+            true => self.consents.load(Relaxed),
+            false => adverts.allows_raise(&key, needed, now),
+        };
+        is_offered
+            && self.env.identity.is_some()
+            && rosters(state).all(|epoch| epoch.validators.iter().all(|it| consents(it.identity)))
     }
 
     /// The validators, and the newcomers of a pending change, that consent to no raise.
@@ -169,7 +185,14 @@ struct Peer {
 #[derive(Default)]
 struct Adverts {
     heard: BTreeMap<PublicKey, Peer>,
+    /// The connected peers, with when each was last told.
     told: BTreeMap<PublicKey, Duration>,
+    /// When this node began to listen.
+    since: Option<Duration>,
+    /// When each peer was last connected and had not said that it has this binary's newest protocol.
+    outdated: BTreeMap<PublicKey, Duration>,
+    /// The peers whose last advert consented to no raise, however long ago that was.
+    keeping: BTreeSet<PublicKey>,
 }
 
 impl Adverts {
@@ -194,6 +217,14 @@ impl Adverts {
         let mut protocols: Vec<Protocol> = borsh::from_slice(list).unwrap_or_default();
         protocols.truncate(MAX_PROTOCOLS);
         protocols.shrink_to_fit();
+        if protocols.contains(&KEEPS_PROTOCOL) {
+            self.keeping.insert(peer);
+        } else {
+            self.keeping.remove(&peer);
+        }
+        if protocols.contains(&Protocol::newest()) {
+            self.outdated.remove(&peer);
+        }
         self.heard.insert(peer, Peer { protocols, since: now });
         true
     }
@@ -206,7 +237,17 @@ impl Adverts {
         self.told.retain(|key, told| is_connected(key) && now < *told + period);
         let due: Vec<_> = connected.iter().filter(|key| !self.told.contains_key(key)).copied().collect();
         self.told.extend(due.iter().map(|key| (*key, now)));
+        self.since.get_or_insert(now);
+        let outdated = Vec::from_iter(connected.iter().filter(|key| !self.has(key, Protocol::newest())));
+        self.outdated.extend(outdated.into_iter().map(|key| (*key, now)));
         due
+    }
+
+    /// Whether a peer has `protocol` and consents, or is away and has long given no sign of the opposite.
+    fn allows_raise(&self, peer: &PublicKey, protocol: Protocol, now: Duration) -> bool {
+        let doubted = self.outdated.get(peer).copied().or(self.since).unwrap_or(now);
+        let is_long_gone = !self.told.contains_key(peer) && now >= doubted + ABSENCE_PATIENCE;
+        !self.keeping.contains(peer) && (self.has(peer, protocol) || is_long_gone)
     }
 
     /// Whether a peer has said that it has `protocol`.
@@ -249,6 +290,25 @@ mod tests {
             adverts.hear(peer, &Adverts::own(false, carries), Duration::ZERO);
             assert_eq!(adverts.carries(&peer), carries);
             assert!(adverts.has(&peer, Protocol::newest()) && !adverts.has(&peer, KEEPS_PROTOCOL));
+        }
+    }
+
+    #[test]
+    fn a_validator_that_is_away_holds_a_raise_back_for_a_day_and_one_that_keeps_the_protocol_for_good() {
+        let [unheard, updated, outdated, keeping, connected] = [1, 2, 3, 4, 5].map(|it| PublicKey([it; 32]));
+        let (hours, mut adverts) = (|count: u64| Duration::from_secs(count * 3600), Adverts::default());
+        adverts.due(&[], hours(0), hours(1));
+        adverts.hear(updated, &Adverts::own(false, None), hours(10));
+        adverts.hear(keeping, &Adverts::own(true, None), hours(10));
+        adverts.due(&[updated, outdated, keeping], hours(10), hours(1));
+        for (now, allowed) in [
+            (23, [false, false, false, false, false]),
+            (24, [true, true, false, false, false]),
+            (34, [true, true, true, false, false]),
+        ] {
+            adverts.due(&[connected], hours(now), hours(1));
+            let allows = |peer| adverts.allows_raise(&peer, Protocol::newest(), hours(now));
+            assert_eq!([unheard, updated, outdated, keeping, connected].map(allows), allowed, "{now}");
         }
     }
 

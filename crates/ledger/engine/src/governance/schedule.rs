@@ -1,5 +1,7 @@
 //! A change that is authorized for a height. It starts exactly there if enough validators are ready, or lapses.
 
+pub(crate) mod terms;
+
 use crate::{Ending, MessageError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;

@@ -68,25 +68,34 @@ fn a_change_needs_protocol_4_a_sound_time_and_a_quorum_and_can_be_withdrawn() {
 
 #[test]
 fn shorter_blocks_cannot_bring_a_pending_upgrade_forward() {
-    let mut chain = Chain::new(&accounts(2, 0));
+    let mut chain = Chain::on_protocol(6, &accounts(2, 0));
     assert_eq!(chain.decide(Action::Upgrade(Upgrade { height: 50, ..chain.terms("marrow-v2") })), None);
-    assert!(chain.decide(motion(1000, 50)).unwrap().contains("would cut the notice"));
+    assert!(
+        crate::raise::decide_as_released(&mut chain, motion(1000, 50))
+            .unwrap()
+            .contains("would cut the notice")
+    );
     assert_eq!(chain.decide(motion(1000, 51)), None);
 }
 
 #[test]
 fn an_upgrade_after_a_pending_change_gets_its_notice_and_its_lead_in_seconds() {
-    let mut chain = Chain::new(&accounts(2, 0));
-    assert_eq!(schedule(&mut chain, 1000, 3, 3), 9);
-    // From block 3, five blocks take the 30 s.
-    assert_eq!(chain.state.notice_blocks(false), 5);
-    chain.idle_until(3);
-    let upgrade = |height| Action::Upgrade(Upgrade { height, ..chain.terms("marrow-v2") });
+    let found = || {
+        let mut chain = Chain::on_protocol(6, &accounts(2, 0));
+        assert_eq!(schedule(&mut chain, 1000, 3, 3), 9);
+        // From block 3, five blocks take the 30 s.
+        assert_eq!(chain.state.notice_blocks(false), 5);
+        chain.idle_until(3);
+        chain
+    };
+    let decide = |chain: &mut Chain, height| {
+        let upgrade = Action::Upgrade(Upgrade { height, ..chain.terms("marrow-v2") });
+        crate::raise::decide_as_released(chain, upgrade)
+    };
     // From block 4, four take 24 s, and six short ones the rest.
-    let (early, timely) = (chain.motion(upgrade(13)), upgrade(14));
-    let refused = chain.propose(0, approvals(&early, 0..3), Vec::new()).applied.state;
-    assert!(refused.decision(1).unwrap().unwrap().refusal.unwrap().ends_with("the earliest height was 14"));
-    assert_eq!((chain.state.notice_blocks(false), chain.decide(timely)), (10, None));
+    assert!(decide(&mut found(), 13).unwrap().ends_with("the earliest height was 14"));
+    let mut chain = found();
+    assert_eq!((chain.state.notice_blocks(false), decide(&mut chain, 14)), (10, None));
     assert_eq!(chain.state.system().pending.as_ref().unwrap().deadline, 7);
 }
 

@@ -34,10 +34,11 @@ fn keys(numbers: std::ops::Range<u32>) -> Vec<SecretKey> {
 
 #[test]
 fn a_module_is_tried_although_an_unknown_protocol_has_its_height() {
-    let mut chain = Chain::new(&accounts(2, 0));
+    let mut chain = Chain::on_protocol(6, &accounts(2, 0));
     let height = 20;
     authorize(&mut chain, Action::Protocol(ProtocolChange { protocol: UNKNOWN, height, leave_behind: true }));
-    upgrade_at(&mut chain, height);
+    let upgrade = Action::Upgrade(Upgrade { height, ..chain.terms("marrow-v2") });
+    assert_eq!(crate::raise::decide_as_released(&mut chain, upgrade), None);
     assert_eq!(chain.govern(vec![Message::Upload(code("marrow-v2"))]), 1);
     assert_eq!(chain.state.trial().unwrap(), None);
 }

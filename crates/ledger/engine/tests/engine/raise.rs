@@ -4,8 +4,8 @@ use serde_json::json;
 use stepwise_engine::{Ending, MessageError};
 use stepwise_fixtures::ledger::{Chain, accounts, approvals, member, transfer};
 use stepwise_types::{
-    Phase, Protocol,
-    governance::{Action, Message, ProtocolChange},
+    BlockTimeChange, Phase, Protocol,
+    governance::{Action, Message, ProtocolChange, Upgrade},
 };
 
 fn offer(chain: &mut Chain, protocol: Protocol) -> bool {
@@ -76,6 +76,65 @@ fn a_raise_leaves_the_operators_own_change_alone_and_comes_from_no_pool() {
     let terms = ProtocolChange { protocol, height: 50, leave_behind: false };
     assert_eq!(chain.decide(Action::Protocol(terms)), None);
     assert!(!offer(&mut chain, Protocol::newest()));
+}
+
+/// Passes a motion as a leader of 0.9.0 would, whatever else is pending. It gives the reason if the action was refused.
+pub fn decide_as_released(chain: &mut Chain, action: Action) -> Option<String> {
+    let (motion, mut block) = (chain.motion(action), chain.propose(0, Vec::new(), Vec::new()).block);
+    block.body.governance = approvals(&motion, 0..3);
+    block.header = chain.state.draft().unwrap().result_of(&block).unwrap().state.header().clone();
+    chain.finalize(block);
+    chain.state.decision(motion.sequence).unwrap().unwrap().refusal
+}
+
+/// Whether a block with these messages is valid, and whether it is harmless.
+fn judge(chain: &Chain, messages: Vec<Message>) -> (bool, bool) {
+    let mut block = chain.propose(0, Vec::new(), Vec::new()).block;
+    block.body.governance = messages;
+    let draft = || chain.state.draft().unwrap();
+    (draft().result_of(&block).is_ok(), draft().is_harmless(&block).unwrap())
+}
+
+#[test]
+fn the_raise_waits_for_an_upgrade_that_is_pending_or_is_decided_in_its_block() {
+    for version in 1..Protocol::newest().version {
+        let mut chain = Chain::on_protocol(version, &accounts(2, 0));
+        let (terms, raise) = (chain.terms("marrow-v2"), Message::Raise(Protocol::newest()));
+        let decision = approvals(&chain.motion(Action::Upgrade(terms)), 0..3);
+        // Stored history may hold such blocks.
+        assert_eq!(judge(&chain, [&decision[..], std::slice::from_ref(&raise)].concat()), (true, false));
+        assert_eq!(chain.govern(decision), 3);
+        assert_eq!(judge(&chain, vec![raise]), (true, false));
+        assert!(!offer(&mut chain, Protocol::newest()));
+        chain.idle_until(terms.height);
+        assert!(offer(&mut chain, Protocol::newest()));
+    }
+}
+
+#[test]
+fn no_change_of_protocol_or_block_time_lands_between_an_upgrades_decision_and_its_height() {
+    let slower = |height| Action::BlockTime(BlockTimeChange { block_time_ms: 12_000, height });
+    let newer = |height| {
+        Action::Protocol(ProtocolChange { protocol: Protocol::newest(), height, leave_behind: false })
+    };
+    for (version, change) in [(6, &slower as &dyn Fn(u64) -> Action), (6, &newer), (7, &slower)] {
+        let (is_old, found) = (version == 6, || Chain::on_protocol(version, &accounts(2, 0)));
+        let upgrade = |chain: &Chain, height| Action::Upgrade(Upgrade { height, ..chain.terms("marrow-v2") });
+        let judged = |chain: &Chain, action| judge(chain, approvals(&chain.motion(action), 0..3));
+
+        let mut chain = found();
+        assert_eq!(chain.decide(upgrade(&chain, 50)), None);
+        assert_eq!([50, 51].map(|height| judged(&chain, change(height))), [(is_old, false), (true, true)]);
+
+        let mut chain = found();
+        assert_eq!(chain.decide(change(50)), None);
+        assert_eq!(
+            [50, 49].map(|height| judged(&chain, upgrade(&chain, height))),
+            [(is_old, false), (true, true)]
+        );
+        chain.idle_until(50);
+        assert_eq!(chain.decide(upgrade(&chain, 90)), None);
+    }
 }
 
 #[test]

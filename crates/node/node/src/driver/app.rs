@@ -216,6 +216,7 @@ impl App for Driver {
                     {
                         return false;
                     }
+                    Message::Raise(_) => is_guarded &= rules.is_some_and(|rules| rules.keeps_upgrade_terms),
                     Message::Approval(approval) => {
                         is_guarded &= rules.is_some_and(|rules| match approval.motion.action {
                             Action::Call(_) => rules.voids_twin_calls,

@@ -124,7 +124,11 @@ pub fn protocol(rules: &ProtocolStatus) -> Vec<String> {
         rows.extend(rules.keeping_protocol.iter().map(|key| format!("  {key} has set keep_protocol")));
     }
     if rules.unchecked_module {
-        let when = if rules.in_force().holds_unchecked_modules { "" } else { "from protocol 6 on, " };
+        let when = if rules.in_force().holds_unchecked_modules {
+            ""
+        } else {
+            "the chain waits below protocol 6, under which "
+        };
         rows.push(format!(
             "  THE MODULE'S TOTALS CANNOT BE CHECKED: {when}members' calls are suspended until an upgrade"
         ));

@@ -91,14 +91,18 @@ fn chains_of_the_first_two_protocols_take_the_newest_and_then_an_upgrade() {
 fn stored_networks_take_the_newest_protocol_by_themselves_and_hold_calls_only_under_an_unchecked_module() {
     for (version, is_unchecked) in [("0.4.0", true), ("0.5.0", false), ("0.8.0", false)] {
         let network = resume_with(version, "");
-        let raised =
-            network.status_when(0, "the raise", |status| status.rules.protocol == Protocol::newest().version);
+        // Later protocols would suspend the members' calls under such a module.
+        let first = if is_unchecked { 5 } else { Protocol::newest().version };
+        let raised = network.status_when(0, "the raise", |status| status.rules.protocol == first);
         assert_eq!(raised.rules.unchecked_module, is_unchecked);
         finish_migration(&network);
         if is_unchecked {
             network.code("marrow-v3");
             network.run("devnet upgrade --dir net --code code.wasm");
             network.status_when(0, "the upgrade", |status| !status.rules.unchecked_module);
+            network.status_when(0, "the last raise", |status| {
+                status.rules.protocol == Protocol::newest().version
+            });
         }
         let load = network.load();
         let height = network.status_when(0, "a status", |_| true).height;

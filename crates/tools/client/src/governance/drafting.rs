@@ -195,6 +195,7 @@ fn plan_on(chain: &Governance, wish: &Wish, blocks: u64) -> Result<Plan, Failure
         )));
     }
     check_protocol(chain, action)?;
+    check_keeps_terms(chain, action)?;
     let earliest = chain.height + 1 + chain.notice_for(action);
     if let Some(height) = action.height().filter(|height| *height < earliest) {
         return Err(Failure::Declined(format!(
@@ -272,6 +273,37 @@ fn check_protocol(chain: &Governance, action: &Action) -> Result<(), Failure> {
         )));
     }
     Ok(())
+}
+
+/// Nodes let no change of protocol or block time land between an upgrade's decision and its height, unless the upgrade
+/// is a repair or a return.
+fn check_keeps_terms(chain: &Governance, action: &Action) -> Result<(), Failure> {
+    let is_guarded = |terms: &Upgrade| {
+        terms.mode != Mode::Return && !chain.is_migrating() && chain.rules.in_force().guards_corrections
+    };
+    let conflict = match action {
+        Action::Upgrade(terms) if is_guarded(terms) => {
+            let notice = chain.notice_for(action);
+            let change = chain.change_of_terms_by(terms.height);
+            change.filter(|it| terms.height < it.saturating_add(notice)).map(|change| {
+                format!(
+                    "the upgrade can be decided only after the change of protocol or block time at height {change}, and then \
+                     needs {notice} blocks of notice"
+                )
+            })
+        }
+        Action::Protocol(_) | Action::BlockTime(_) => {
+            let pending = chain.pending.as_ref().map(|it| it.terms).filter(is_guarded);
+            let upgrade = pending.filter(|it| action.height() <= Some(it.height));
+            upgrade.map(|it| format!("it would change the terms of the upgrade at height {}", it.height))
+        }
+        _ => None,
+    };
+    conflict.map_or(Ok(()), |why| {
+        Err(Failure::Declined(format!(
+            "{why}, so nothing was signed. Choose a later height, or cancel that first"
+        )))
+    })
 }
 
 /// Whether two actions differ at most in their heights.

@@ -111,7 +111,11 @@ impl Chain<'_> {
 
     fn unchecked(&self) -> Option<Finding> {
         let rules = Some(&self.status.rules).filter(|rules| rules.unchecked_module)?;
-        let when = if rules.in_force().holds_unchecked_modules { "Now" } else { "From protocol 6 on," };
+        let when = if rules.in_force().holds_unchecked_modules {
+            "Now"
+        } else {
+            "So the chain waits below protocol 6, under which"
+        };
         Some(
             Kind::CallsHeld
                 .because(format!(
