@@ -29,6 +29,9 @@ pub(crate) const OUTCOME: &[u8] = b"transaction/";
 pub(crate) const PAYMENT: &[u8] = b"payment/";
 pub(crate) const PAYMENT_ID: &[u8] = b"payment-id/";
 const PAYMENT_QUEUE: &[u8] = b"payment-queue/";
+const PAYMENT_LAPSED: &[u8] = b"payment-lapsed/";
+const PAYMENT_LIST_OF: &[u8] = b"payment-list-of/";
+const PAYMENT_LIST_RAN: &[u8] = b"payment-list-ran/";
 const GENESIS: &[u8] = b"genesis/";
 const CODE: &[u8] = b"code/";
 const PAST_CODE: &[u8] = b"past-code/";
@@ -253,6 +256,29 @@ impl Changes {
         self.0.insert([PAYMENT_QUEUE, &queued.to_be_bytes(), &key.0].concat(), None);
     }
 
+    /// Keeps such a record among those that have lapsed.
+    pub fn lapsed_payment(&mut self, key: &Hash, record: &PaymentRecord) {
+        self.0.insert([PAYMENT_ID, &key.0].concat(), Some(encode(record)));
+        self.0.insert(lapsed_key(key, record.kept_from.0), Some(Vec::new()));
+    }
+
+    /// Takes it out of those, if it has lapsed at this height.
+    pub fn forget_lapse(&mut self, key: &Hash, height: Height) {
+        self.0.insert(lapsed_key(key, height), None);
+    }
+
+    /// Notes that such a record is of a list, whose latest call has run at this height and stamp.
+    pub fn list_payment(&mut self, key: &Hash, list: &Hash, ran: (Height, u64)) {
+        self.0.insert([PAYMENT_LIST_OF, &key.0].concat(), Some(encode(list)));
+        self.0.insert([PAYMENT_LIST_RAN, &list.0].concat(), Some(encode(&ran)));
+    }
+
+    /// Forgets that, for a list whose time is up.
+    pub fn unlist_payment(&mut self, key: &Hash, list: &Hash) {
+        self.0.insert([PAYMENT_LIST_OF, &key.0].concat(), None);
+        self.0.insert([PAYMENT_LIST_RAN, &list.0].concat(), None);
+    }
+
     /// Puts a record on the list of writes that began at block `from`.
     pub fn written(&mut self, from: Height, name: &Hash) {
         self.0.insert(written_key(from, name), Some(Vec::new()));
@@ -329,6 +355,33 @@ pub(crate) fn queued_payments(tree: &Tree) -> impl Iterator<Item = Result<(Heigh
         let (height, key) = decode(&key)?;
         Ok((Height::from_be_bytes(height), key, decode(&stamp_ms)?))
     })
+}
+
+fn lapsed_key(key: &Hash, height: Height) -> Vec<u8> {
+    [PAYMENT_LAPSED, &height.to_be_bytes(), &key.0].concat()
+}
+
+/// Whether such a record has lapsed at this height.
+pub(crate) fn has_lapsed(tree: &Tree, key: &Hash, height: Height) -> Result<bool, Fault> {
+    Ok(tree.get(Range::System, &lapsed_key(key, height))?.is_some())
+}
+
+/// The height and the key of each that has lapsed, from the earliest height on.
+pub(crate) fn lapsed_payments(tree: &Tree) -> impl Iterator<Item = Result<(Height, Hash), Fault>> {
+    under(tree, PAYMENT_LAPSED, &[]).map(|record| {
+        let (height, key) = decode(&record?.0)?;
+        Ok((Height::from_be_bytes(height), key))
+    })
+}
+
+/// The name of the list that such a record is of.
+pub(crate) fn payment_list(tree: &Tree, key: &Hash) -> Result<Option<Hash>, Fault> {
+    record(tree, &[PAYMENT_LIST_OF, &key.0].concat())
+}
+
+/// The height and the stamp of a list's latest call, unless its time is up.
+pub(crate) fn latest_of_list(tree: &Tree, list: Option<Hash>) -> Result<Option<(Height, u64)>, Fault> {
+    list.map_or(Ok(None), |list| record(tree, &[PAYMENT_LIST_RAN, &list.0].concat()))
 }
 
 /// The key of an epoch's record in the system range. The first epoch has none.

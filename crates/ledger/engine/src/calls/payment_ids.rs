@@ -4,7 +4,6 @@
 //! One with another digest has *reused* the id, and no block may hold it.
 
 mod keeping;
-mod stored;
 
 use crate::{
     Fault, Rejection, State,
@@ -189,9 +188,9 @@ pub(crate) fn record(
     });
     let updated: Vec<_> = updated.collect();
     let most = updated.len() + (parent.params().block_time_ms / MS_PER_FORGOTTEN) as usize;
-    let (is_kept_longer, mut kept) = (parent.rules().keeps_payment_records, stored::Keeping::default());
+    let is_kept_longer = parent.rules().keeps_payment_records;
     if is_kept_longer {
-        keeping::lapse((&mut changes, &mut kept), &parent.tree, kept_from, most, &keys)?;
+        keeping::lapse(&mut changes, &parent.tree, kept_from, most, &keys)?;
     } else {
         keeping::forget(&mut changes, &parent.tree, kept_from, most)?;
     }
@@ -199,13 +198,13 @@ pub(crate) fn record(
         if let Some(queued) = queued {
             changes.forget_payment(key, queued);
             if is_kept_longer {
-                kept.forget_lapse(key, queued);
+                changes.forget_lapse(key, queued);
             }
         }
         changes.payment(key, &record);
-        list.filter(|_| is_kept_longer).inspect(|list| kept.list(key, list, kept_from));
+        list.filter(|_| is_kept_longer).inspect(|list| changes.list_payment(key, list, kept_from));
     }
-    Ok((kept.apply(changes.apply(tree)?)?, keys))
+    Ok((changes.apply(tree)?, keys))
 }
 
 /// Writes the records of `tree` as a chain that takes over from it has them, and gives their hash if there are any.
@@ -213,7 +212,7 @@ pub(crate) fn carry(changes: &mut Changes, tree: &Tree) -> Result<Option<Hash>, 
     let mut all = None;
     for found in records::payments(tree) {
         let (key, mut record) = found?;
-        let of_list = stored::latest_of(tree, stored::list_of(tree, &key)?)?;
+        let of_list = records::latest_of_list(tree, records::payment_list(tree, &key)?)?;
         record.kept_from = (0, of_list.unwrap_or(record.kept_from).1);
         record.runs.iter_mut().for_each(|run| run.height = 0);
         changes.payment(&key, &record);

@@ -9,10 +9,7 @@
 //!
 //! Before `keeps_payment_records`, each record goes as soon as its own time is up.
 
-use super::{
-    PaymentRecord,
-    stored::{self, Keeping},
-};
+use super::PaymentRecord;
 use crate::{
     Fault, State,
     calls::long_lived::kept_through,
@@ -33,7 +30,7 @@ const LAPSED_BLOCKS: Height = 2 * MAX_PAYMENT_LIFE_BLOCKS + EXPIRY_WINDOW + 1;
 const SLOWNESS: u64 = 4;
 
 /// A block's height and stamp.
-pub(super) type Moment = (Height, u64);
+type Moment = (Height, u64);
 
 /// The name that the records of one list share, if this envelope begins such a record.
 pub(super) fn list_of(envelope: &Envelope, record: &PaymentRecord) -> Option<Hash> {
@@ -70,21 +67,21 @@ pub(super) fn forget(changes: &mut Changes, tree: &Tree, now: Moment, most: usiz
 /// Lets at `most` so many records lapse, and deletes as many that have lapsed. It leaves out those that this block has
 /// `written`, which are sorted.
 pub(super) fn lapse(
-    (changes, keeping): (&mut Changes, &mut Keeping),
+    changes: &mut Changes,
     tree: &Tree,
     now: Moment,
     most: usize,
     written: &[Hash],
 ) -> Result<(), Fault> {
     let is_written = |key: &Hash| written.binary_search(key).is_ok();
-    for lapsed in stored::lapsed(tree).take(most) {
+    for lapsed in records::lapsed_payments(tree).take(most) {
         let (lapsed_at, key) = lapsed?;
         if now.0 < lapsed_at + LAPSED_BLOCKS {
             break;
         }
         if !is_written(&key) {
             changes.forget_payment(&key, lapsed_at);
-            keeping.forget_lapse(&key, lapsed_at);
+            changes.forget_lapse(&key, lapsed_at);
         }
     }
     for queued in records::queued_payments(tree).take(most) {
@@ -94,15 +91,14 @@ pub(super) fn lapse(
         }
         let Some(record) = records::payment(tree, &key)?.filter(|_| !is_written(&key)) else { continue };
         changes.forget_payment(&key, queued);
-        let list = stored::list_of(tree, &key)?;
-        let latest = stored::latest_of(tree, list)?.filter(|latest| latest.0 > queued);
+        let list = records::payment_list(tree, &key)?;
+        let latest = records::latest_of_list(tree, list)?.filter(|latest| latest.0 > queued);
         // If the chain's clock has gone back, the record would keep all later ones at the head of the queue.
         match latest.or((stamp_ms > now.1).then_some(now)) {
             Some(kept_from) => changes.payment(&key, &PaymentRecord { kept_from, ..record }),
             None => {
-                changes.payment(&key, &PaymentRecord { kept_from: (now.0, stamp_ms), ..record });
-                keeping.lapse(&key, now.0);
-                list.inspect(|list| keeping.unlist(&key, list));
+                changes.lapsed_payment(&key, &PaymentRecord { kept_from: (now.0, stamp_ms), ..record });
+                list.inspect(|list| changes.unlist_payment(&key, list));
             }
         }
     }
@@ -125,7 +121,7 @@ impl State {
             let needed = kept_through(starts, expires);
             return Ok(needed < from + LAPSED_BLOCKS
                 || needed < (height + 1).max(from + PAYMENT_ID_BLOCKS) + LAPSED_BLOCKS
-                    && !stored::has_lapsed(&self.tree, key, from)?);
+                    && !records::has_lapsed(&self.tree, key, from)?);
         }
         // Stamps can leap, so the clock is believed only for a short life.
         let blocks_left = expires - height;
