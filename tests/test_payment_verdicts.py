@@ -373,3 +373,11 @@ def test_the_dashboard_finds_a_payment_id_and_names_a_repeat(shared_devnet):
         finds(page, case.name, "unfinished", "1,024 succeeded, 0 failed, 1 unknown")
         finds(page, repeat if ran == first else first, "succeeded", "This copy did not run")
     assert heights[0] == heights[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="blocks list only the ids of calls")
+def test_known_issue_a_search_of_the_blocks_finds_an_envelopes_own_id(shared_devnet):
+    case = Case(shared_devnet, "python", os.urandom(6).hex())
+    sent = case.bank.post(case.rows(2), case.name)
+    path = f"/v1/blocks/{case.bank.outcome(sent['calls'][0])['height']}/results"
+    assert sent["id"].encode() in eventually("its block", lambda: fetch(shared_devnet.apis[0] + path))

@@ -22,7 +22,9 @@ Models that tested 0.9.0 from outside found these. Each invites a second payment
 
 **A wrong guess.** I also made a plain payment's check need both of two nodes. Three existing tests forbid that, rightly: its bytes have never left the client, so a false refusal cannot lead to a second payment. That change was undone.
 
-**What is left.** Over HTTP, the same nonce and call with and without an id are still two payments, since they are signed as different bytes. `expired` of a call's own id still speaks for that copy alone, and the manual now says so.
+**Twins in the node.** `tx status` and the dashboard called an expired copy final when they were asked by its own id. A node now says `unknown` of such an id. It also refuses an envelope of one call that has run as a plain transaction with the same expiry and nonce.
+
+**What is left.** Over HTTP, a retry that drops its payment id, or adds one while the first still waits, is a second payment. To stop that, every block would have to hash and file each lone call in both forms. The id of an envelope of several calls is still in no block, so a node that has forgotten its calls says `unknown` of it.
 
 **Tests.** `tests/test_payment_verdicts.py` plays each case with both clients. `tests/test_paying_through_faults.py` judges their reports against the feed, beside a liar and across a recovery.
 

@@ -108,6 +108,12 @@ pub enum Rejection {
          ask /v1/payment-ids for their outcomes, and send this copy nowhere"
     )]
     OutlivesRecord,
+    /// Its call has run outside an envelope, with the same signer, expiry and nonce.
+    #[error(
+        "this call has run with the same expiry and nonce but without a payment id or an envelope, so this would be a \
+         second payment; ask for the outcome of that transaction"
+    )]
+    OtherForm,
     /// The signer is not a member.
     #[error("{0} is not a member key")]
     NotMember(PublicKey),

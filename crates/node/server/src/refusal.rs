@@ -134,7 +134,7 @@ fn rejected(rejection: Rejection) -> Problem {
         | Rejection::OutlivesRecord => Cause::ExpiryTooFar,
         Rejection::NotMember(_) | Rejection::NotItsKey { .. } => Cause::NotMember,
         Rejection::BadSignature => Cause::BadSignature,
-        Rejection::Malformed(_) | Rejection::NoEnvelopes => Cause::BadCall,
+        Rejection::Malformed(_) | Rejection::NoEnvelopes | Rejection::OtherForm => Cause::BadCall,
         Rejection::PaymentIdReused | Rejection::PaymentIdOfList => Cause::PaymentIdReused,
     };
     Problem::new(cause, rejection)

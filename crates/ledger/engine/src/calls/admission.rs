@@ -71,7 +71,8 @@ impl State {
             let flaw = flaws.next().expect("one for each signed call");
             // Only who holds the member's key learns of its payment ids.
             let intrusion = self.intrudes_on_list(&checked)?.then_some(Rejection::PaymentIdOfList);
-            Ok(match self.flaw_of_payment_id(&checked)?.or(intrusion).or(flaw) {
+            let retry = self.has_run_bare(&checked)?.then_some(Rejection::OtherForm);
+            Ok(match self.flaw_of_payment_id(&checked)?.or(intrusion).or(retry).or(flaw) {
                 None => Ok(checked),
                 Some(rejection) => Err(Rejected { rejection, transaction: checked.transaction.into() }),
             })
@@ -91,6 +92,16 @@ impl State {
             }
         }
         Ok(None)
+    }
+
+    /// Whether an envelope's only call has run as a plain transaction with the same signer, expiry and nonce. To a block
+    /// those are two payments, but their sender means one.
+    fn has_run_bare(&self, call: &Transaction) -> Result<bool, Fault> {
+        if call.envelope().is_none_or(|envelope| envelope.count() > 1) {
+            return Ok(false);
+        }
+        let bare = Transaction { part: None, ..call.clone() };
+        self.try_has_run(&bare.id(self.chain_id()), &bare)
     }
 
     fn flaws_of_form(&self, calls: &[&str]) -> Result<Vec<Option<Rejection>>, Fault> {

@@ -103,3 +103,45 @@ fn a_list_that_has_begun_keeps_the_ids_of_its_later_envelopes() {
         .map(|(id, nonce)| rejection(&chain, &signed(&chain, id, 2, nonce, 50)));
     assert_eq!(verdicts, [None, Some(Rejection::PaymentIdOfList), None]);
 }
+
+/// A plain transaction, and the same signer, life, nonce and call under a payment id.
+fn in_both_forms(chain: &Chain) -> [Transaction; 2] {
+    let named = signed(chain, "one", 4, Nonce([7; 16]), 50);
+    [Transaction { part: None, ..named.clone() }.signed_by(chain.state.chain_id(), &member()), named]
+}
+
+#[test]
+fn a_retry_that_adds_a_payment_id_is_refused() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let [plain, named] = in_both_forms(&chain);
+    assert_eq!(rejection(&chain, &named), None);
+    offer(&mut chain, 1, &[&plain]);
+    assert_eq!(rejection(&chain, &named), Some(Rejection::OtherForm));
+}
+
+#[test]
+#[should_panic(expected = "it has paid twice")]
+fn known_issue_a_retry_that_drops_its_payment_id_runs_once() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let [plain, named] = in_both_forms(&chain);
+    offer(&mut chain, 1, &[&named]);
+    if rejection(&chain, &plain).is_none() {
+        offer(&mut chain, 2, &[&plain]);
+    }
+    assert_eq!(chain.balance("a1"), 1004, "it has paid twice");
+}
+
+#[test]
+#[should_panic(expected = "it has paid twice")]
+fn known_issue_under_protocol_6_no_leap_of_the_clock_runs_a_repeat_again() {
+    let mut chain = Chain::on_protocol(6, &accounts(2, 0));
+    let first = signed(&chain, "one", 4, Nonce([7; 16]), 50);
+    offer(&mut chain, 1, &[&first]);
+    idle_until(&mut chain, 2, PAYMENT_ID_BLOCKS);
+    let repeat = signed(&chain, "one", 4, Nonce([8; 16]), 50);
+    assert_eq!(rejection(&chain, &repeat), None);
+    for _ in 0..2 {
+        offer(&mut chain, 2 * PAYMENT_ID_MS, &[&repeat]);
+    }
+    assert_eq!(chain.balance("a1"), 1004, "it has paid twice");
+}

@@ -4,7 +4,11 @@
 use super::outcomes::Outcomes;
 use crate::health::TransactionStatus;
 use parking_lot::{Mutex, MutexGuard};
-use std::{collections::HashMap, mem, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    mem,
+    sync::Arc,
+};
 use stepwise_engine::{Checked, State};
 use stepwise_types::{Hash, Height, Outcome, Receipt, Transaction};
 
@@ -171,7 +175,8 @@ impl Filed {
         self.pending.extend(ids);
     }
 
-    /// Forgets transactions that the pool no longer holds, and remembers those of them that have `expired`.
+    /// Forgets transactions that the pool no longer holds, and remembers those of them that have `expired`. A call with a
+    /// payment id is not among those: another copy may still run it, and whoever asks by its id cannot tell that it has one.
     pub fn settled(&mut self, gone: &[Arc<Checked>], expired: &[Hash]) {
         for checked in gone {
             self.pending.remove(&checked.id());
@@ -179,7 +184,9 @@ impl Filed {
                 self.repeatable.remove(&checked.id());
             }
         }
-        self.add(&[], expired);
+        let under_ids = gone.iter().filter(|it| !expired.is_empty() && it.payment_key().is_some());
+        let under_ids = HashSet::<_>::from_iter(under_ids.map(|it| it.id()));
+        self.add(&[], &Vec::from_iter(expired.iter().copied().filter(|id| !under_ids.contains(id))));
     }
 
     pub fn forget_pending(&mut self) {
@@ -220,6 +227,19 @@ mod tests {
         assert_eq!(statuses.status(&repeat.id(), &chain.state), Pending);
         chain.finalize(chain.propose(0, Vec::new(), first).block);
         assert_eq!(statuses.status(&repeat.id(), &chain.state), Succeeded { height: 1 });
+    }
+
+    #[test]
+    fn a_copy_that_has_expired_under_a_payment_id_is_not_called_final() {
+        use stepwise_fixtures::ledger::{Chain, accounts, transfer};
+        let (mut chain, statuses) =
+            (Chain::new(&accounts(2, 0)), Statuses::new(Outcomes::new([0; 16], 1 << 20)));
+        let calls = [Some("x"), None].map(|id| chain.enclose(id, &[transfer("a0", "a1", 1)]).remove(0));
+        let calls = calls.map(|call| Arc::new(Checked::vouched(chain.state.chain_id(), call)));
+        let ids = calls.each_ref().map(|call| call.id());
+        statuses.lock().taken(&calls);
+        statuses.lock().settled(&calls, &ids);
+        assert_eq!(ids.map(|id| statuses.status(&id, &chain.state)), [Unknown, Expired]);
     }
 
     #[test]
