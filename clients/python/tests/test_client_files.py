@@ -9,7 +9,7 @@ from stepwise_client import calls, read_payments
 
 pytestmark = pytest.mark.offline
 
-CASES = tomllib.loads(Path(__file__).with_name("payment_files.toml").read_text())
+CASES = tomllib.loads(Path(__file__).with_name("payment_files.toml").read_text("utf-8"))
 
 
 def read(folder, text, encoding="utf-8", **options):

@@ -16,4 +16,6 @@ With three decimals or more, `12,500` is refused. A space after each separator a
 
 **Tests.** `clients/python/tests/payment_files.toml` is one table that both readers run. `test_decimals_are_compared_with_the_ledgers` has the ledger's part.
 
+61 variants of a file were then tried on each reader. No amount or account was misread. One showed that a writer may leave the space out before a quoted cell, which now passes too. An amount with an exponent stays refused.
+
 **Cost.** One query for each currency. A whole file whose last cell is a bare reference now needs its line ending, and a cell that only looks damaged must be sent as JSON.

@@ -121,13 +121,19 @@ def _rows(
                 raise ValueError(
                     f"line {line}: a quoted cell goes on over lines that may be rows of their own"
                 )
-            if all(not cell or cell.startswith(" ") for cell in cells[1:]):
-                cells[1:] = [cell[1:] for cell in cells[1:]]
+            if _has_spaced_separators(cells, delimiter):
+                cells[1:] = [cell.removeprefix(" ") for cell in cells[1:]]
             is_ended = lines.tell() < len(text) or text.endswith(("\n", "\r", '"'))
             row = {field: cell for field, cell in zip(fields, cells) if field and cell.strip()}
             yield line, row, None if is_ended else fields[-1]
     except csv.Error as error:
         raise ValueError(f"line {above + reader.line_num}: {error}") from None
+
+
+def _has_spaced_separators(cells: list[str], delimiter: str) -> bool:
+    """Whether the row has a space after each separator, apart from those before a cell that is empty or needs quotes."""
+    others = [cell for cell in cells[1:] if not cell.startswith(" ")]
+    return len(cells) - len(others) > 2 and all(not it or {delimiter, '"', "\n"} & set(it) for it in others)
 
 
 def _header(lines: io.StringIO, renamed: Mapping[str, str]) -> tuple[int, str, list[str]]:

@@ -4,7 +4,9 @@ use super::{Map, Sheet, amount::in_smallest_unit};
 use crate::{
     Error,
     genesis::import::{
-        Expected, MAX_BAD_LINES, MAX_ROW_BYTES, first_line,
+        Expected, MAX_BAD_LINES, MAX_ROW_BYTES,
+        cells::{Cell, Delimiter},
+        first_line,
         marks::is_marked,
         row::{damage, shown},
     },
@@ -204,11 +206,10 @@ fn transfer(
 ) -> Result<Option<String>, String> {
     let has_total = options.expect_total.is_some();
     let Some(cells) = sheet.cells((&line.text, true), has_total)? else { return Ok(None) };
-    let is_spaced = cells[1..].iter().all(|cell| cell.text.is_empty() || cell.text.starts_with(' '));
+    let is_spaced = has_spaced_separators(&cells, sheet.delimiter);
     let mut row = BTreeMap::new();
     for (place, (field, cell)) in sheet.fields.iter().zip(&cells).enumerate() {
-        let text =
-            if is_spaced && place > 0 { cell.text.strip_prefix(' ').unwrap_or_default() } else { &cell.text };
+        let text = cell.text.strip_prefix(' ').filter(|_| is_spaced && place > 0).unwrap_or(&cell.text);
         match field.as_deref().filter(|_| !text.trim().is_empty()) {
             Some("") => return Err(format!("{} stands in a column without a name", shown(text.trim()))),
             Some(field) => drop(row.insert(field, text)),
@@ -261,6 +262,13 @@ fn transfer(
         fields.push(format!("{}:{}", Value::from(field), Value::from(value)));
     }
     Ok(Some(format!("{{\"transfer\":{{{}}}}}", fields.join(","))))
+}
+
+/// Whether the row has a space after each separator, apart from those before a cell that is empty or needs quotes.
+fn has_spaced_separators(cells: &[Cell], Delimiter(delimiter): Delimiter) -> bool {
+    let (spaced, others): (Vec<_>, Vec<_>) = cells[1..].iter().partition(|cell| cell.text.starts_with(' '));
+    spaced.len() >= 2
+        && others.iter().all(|cell| cell.text.is_empty() || cell.text.contains([delimiter, '"', '\n']))
 }
 
 fn has_all_decimals(amount: &str, (mark, decimals): (char, u8)) -> bool {
