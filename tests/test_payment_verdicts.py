@@ -380,4 +380,4 @@ def test_known_issue_a_search_of_the_blocks_finds_an_envelopes_own_id(shared_dev
     case = Case(shared_devnet, "python", os.urandom(6).hex())
     sent = case.bank.post(case.rows(2), case.name)
     path = f"/v1/blocks/{case.bank.outcome(sent['calls'][0])['height']}/results"
-    assert sent["id"].encode() in eventually("its block", lambda: fetch(shared_devnet.apis[0] + path))
+    assert sent["id"] in eventually("its block", lambda: fetch(shared_devnet.apis[0] + path))
