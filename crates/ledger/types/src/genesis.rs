@@ -319,3 +319,33 @@ impl Params {
         Duration::from_millis(self.budget_ms)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cache_has_4_gib_unless_the_document_says_otherwise() {
+        let params = Params::for_devnet(Duration::from_secs(6), 2);
+        assert_eq!(params.cached_bytes(), 4 << 30);
+        let mut ids = BTreeSet::new();
+        for (payment_ids, cached_bytes) in [None, Some(Hash([3; 32]))]
+            .into_iter()
+            .flat_map(|ids| [None, Some(0), Some(9)].map(|it| (ids, it)))
+        {
+            let genesis = Genesis {
+                ledger_root: Hash([1; 32]),
+                code_hash: Hash([2; 32]),
+                members: Vec::new(),
+                operators: Vec::new(),
+                validators: Vec::new(),
+                params: Params { cached_bytes, ..params },
+                member_keys: Vec::new(),
+                held_calls: Held::default(),
+                payment_ids,
+            };
+            assert_eq!(borsh::from_slice::<Genesis>(&encode(&genesis)).unwrap(), genesis);
+            assert!(ids.insert(genesis.chain_id()));
+        }
+    }
+}

@@ -96,8 +96,8 @@ fn protocols_3_to_5_are_raised_after_a_rolling_update_in_mid_migration_under_fau
 
 #[test]
 fn no_lying_leader_raises_a_chain_while_one_validator_lacks_the_release_or_keeps_the_protocol() {
-    for seems_older in [true, false] {
-        simulate_on(Protocol::numbered(5).unwrap(), 4, 6, async |cluster| {
+    for (version, seems_older) in [(6, true), (5, false), (6, false)] {
+        simulate_on(Protocol::numbered(version).unwrap(), 4, 6, async |cluster| {
             if seems_older {
                 cluster.sites[3].settings.raises_protocol = true;
                 cluster.seem_older(&[3]).await;
