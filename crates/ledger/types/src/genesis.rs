@@ -53,8 +53,8 @@ impl BorshSerialize for Genesis {
             payment_ids,
         } = self;
         borsh::to_writer(&mut *writer, &(ledger_root, code_hash, members, operators, validators, params))?;
-        if let Some(cached_bytes) = params.cached_bytes {
-            return borsh::to_writer(writer, &(member_keys, held_calls, payment_ids, cached_bytes));
+        if params.cached_bytes.is_some() {
+            return borsh::to_writer(writer, &(member_keys, held_calls, payment_ids, params.cached_bytes));
         }
         if let Some(payment_ids) = payment_ids {
             return borsh::to_writer(writer, &(member_keys, held_calls, payment_ids));
@@ -65,6 +65,10 @@ impl BorshSerialize for Genesis {
             (_, false) => borsh::to_writer(writer, &(member_keys, held_calls)),
         }
     }
+}
+
+fn ends_in_empty_field() -> io::Error {
+    io::Error::other("an empty field at the end is never written out")
 }
 
 impl BorshDeserialize for Genesis {
@@ -83,15 +87,14 @@ impl BorshDeserialize for Genesis {
                     0 => {}
                     32 => payment_ids = Some(borsh::from_slice(last)?),
                     _ => {
-                        let cached_bytes;
-                        (payment_ids, cached_bytes) = borsh::from_slice(last)?;
-                        params.cached_bytes = Some(cached_bytes);
+                        (payment_ids, params.cached_bytes) = borsh::from_slice(last)?;
+                        params.cached_bytes.ok_or_else(ends_in_empty_field)?;
                     }
                 }
             }
             let has_later = payment_ids.is_some() || params.cached_bytes.is_some();
             if !has_later && held_calls.is_empty() && (member_keys.is_empty() || !rest.is_empty()) {
-                return Err(io::Error::other("an empty field at the end is never written out"));
+                return Err(ends_in_empty_field());
             }
         }
         Ok(Self {

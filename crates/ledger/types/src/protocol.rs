@@ -151,9 +151,9 @@ pub struct Rules {
     pub bounds_rewritten_bytes: bool,
     /// The text of an error weighs the memory that nodes keep it in, once in each block.
     pub bounds_failures: bool,
-    /// A payment id's records last as long as its latest one, and as any repeat that a block has answered.
+    /// A file's records count their time from its latest, and a record outlasts every repeat that had begun when its time was up.
     pub keeps_payment_records: bool,
-    /// Nothing that changes an upgrade's terms lands between its decision and its height.
+    /// No change of protocol or block time lands between an upgrade's decision and its height.
     pub keeps_upgrade_terms: bool,
 }
 

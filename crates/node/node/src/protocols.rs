@@ -262,8 +262,8 @@ mod tests {
 
     #[test]
     fn an_advert_is_pinned() {
-        let [second, third, fourth, fifth, sixth] =
-            [1, 2, 3, 4, 5].map(|row| Protocol::known()[row].fingerprint.0);
+        let [second, third, fourth, fifth, sixth, seventh] =
+            [1, 2, 3, 4, 5, 6].map(|row| Protocol::known()[row].fingerprint.0);
         let list = [
             &b"\x01\0\0\0"[..],
             &[0; 32],
@@ -277,10 +277,12 @@ mod tests {
             &fifth,
             b"\x06\0\0\0",
             &sixth,
+            b"\x07\0\0\0",
+            &seventh,
         ]
         .concat();
-        assert_eq!(Adverts::own(false, None), [&[0xff; 4], b"\x06\0\0\0", &list[..]].concat());
-        assert_eq!(Adverts::own(true, None), [&[0xff; 4], b"\x07\0\0\0", &list[..], &[0; 36]].concat());
+        assert_eq!(Adverts::own(false, None), [&[0xff; 4], b"\x07\0\0\0", &list[..]].concat());
+        assert_eq!(Adverts::own(true, None), [&[0xff; 4], b"\x08\0\0\0", &list[..], &[0; 36]].concat());
     }
 
     #[test]

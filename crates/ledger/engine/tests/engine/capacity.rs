@@ -123,7 +123,7 @@ fn the_errors_of_a_block_are_bounded_by_its_weight() {
         let protocol = Protocol::numbered(version).unwrap();
         let params = Params { protocol, block_weight: BLOCK_WEIGHT, ..*Chain::new(&[]).state.params() };
         let mut chain = Chain::with_params(&accounts(2, 0), params);
-        let malformed = |index| serde_json::json!({format!("{:0>100}", name(index)): 1});
+        let malformed = |index| serde_json::json!({format!("{:x<100}", name(index)): 1});
         let flood = Vec::from_iter((0..1000).map(|index| chain.sign(&malformed(index))));
         let draft = chain.state.draft().unwrap();
         let draft = if is_honest { draft.within_limits() } else { draft };

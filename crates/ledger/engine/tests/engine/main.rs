@@ -32,6 +32,7 @@ mod races;
 mod raise;
 mod registers;
 mod repair;
+mod small_blocks;
 mod staging;
 mod upgrade;
 mod way_back;

@@ -35,9 +35,9 @@ fn a_protocol_starts_exactly_at_its_height_in_mid_migration() {
         chain.block(1, &[transfer("a3", "a4", 5)]);
         chain.restart();
     }
-    assert_eq!((version(&chain), chain.phase()), (6, Phase::Migrating));
+    assert_eq!((version(&chain), chain.phase()), (7, Phase::Migrating));
     let protocols = &chain.state.system().protocols;
-    assert_eq!([height - 1, height].map(|at| protocols.at(at).version), [1, 6]);
+    assert_eq!([height - 1, height].map(|at| protocols.at(at).version), [1, 7]);
     assert_eq!(chain.sweep(), Phase::Finished);
     assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
 }

@@ -84,6 +84,8 @@ pub struct Reports {
     taken: BTreeMap<Height, u32>,
     /// The steps by which the cursor is behind the schedule. It is negative while the cursor is ahead.
     owed: i64,
+    /// Where the sweep of the last final block ended, if it moved and its protocol names that.
+    cursor: Option<Position>,
     limiter: Option<Limiter>,
 }
 
@@ -127,6 +129,7 @@ impl Reports {
             newcomers: BTreeMap::new(),
             taken: BTreeMap::new(),
             owed: 0,
+            cursor: None,
             limiter: None,
         };
         reports.set_validators(validators);
@@ -206,11 +209,17 @@ impl Reports {
         self.taken.retain(|at, _| at + 2 * STANDING_BLOCKS >= height);
     }
 
+    /// Notes where the sweep ends in the block that is about to be [committed](Self::committed).
+    pub fn set_cursor(&mut self, end: Option<Position>) {
+        self.cursor = end;
+    }
+
     /// Notes a final block, whether its sweep goes on, and the rule that left no room for another step.
     pub fn committed(&mut self, height: Height, steps: u32, goes_on: bool, bound: Option<Limiter>) {
         let standing = self.standing();
         let has_quorum = self.next.height == height && standing.len() >= self.quorum();
-        self.limiter = bound.or_else(|| has_quorum.then(|| self.holder(&standing))).filter(|_| goes_on);
+        self.limiter =
+            bound.or_else(|| has_quorum.then(|| self.holder(&standing, steps))).filter(|_| goes_on);
         let scheduled = self.scheduled(self.common_rate(&standing));
         self.owed = (self.owed + scheduled - i64::from(steps)).min((MOST_OWED_BLOCKS - 1) * scheduled);
         self.ran(height, steps);
@@ -234,9 +243,7 @@ impl Reports {
         };
         let reaches = self.words().map(|(_, it)| it.reach.clone().unwrap_or_default());
         let [lowest, of_quorum, own] = self.bounds(reaches.collect(), own.clone());
-        let coming =
-            self.newcomers.values().filter_map(|peer| peer.word.as_ref().filter(|it| self.stands(it)));
-        let lowest = coming.filter_map(|it| it.reach.clone()).fold(lowest, Position::min);
+        let lowest = self.coming().filter_map(|(_, it)| it.reach.clone()).fold(lowest, Position::min);
         // One that is away has timed no splice since, and the block's weight still bounds what it replays.
         let splices = standing
             .iter()
@@ -299,6 +306,16 @@ impl Reports {
         [(self.identity, &self.own)].into_iter().chain(others.filter(|(_, word)| self.stands(word)))
     }
 
+    /// Those of the newcomers.
+    fn coming(&self) -> impl Iterator<Item = (Option<PublicKey>, &Word)> {
+        let words = self.newcomers.iter().filter_map(|(key, peer)| Some((Some(*key), peer.word.as_ref()?)));
+        words.filter(|(_, word)| self.stands(word))
+    }
+
+    fn is_present(&self, word: &Word) -> bool {
+        word.height + 1 >= self.next.height && word.staged != Staged::BEHIND
+    }
+
     fn stands(&self, word: &Word) -> bool {
         let Next { height, enacted_at, is_awaited, can_be_staged } = self.next;
         let waits_for_absent = can_be_staged && !is_awaited;
@@ -317,7 +334,7 @@ impl Reports {
                 false => it.ready,
             },
             rate: it.staged.rate,
-            is_present: it.height + 1 >= self.next.height && it.staged != Staged::BEHIND,
+            is_present: self.is_present(it),
         };
         self.words().map(standing).collect()
     }
@@ -359,8 +376,34 @@ impl Reports {
         quorum(self.others.len() + 1)
     }
 
+    /// Whose report has bounded a block that took so many `steps`, by the measure that [`Self::plan`] goes by.
+    ///
     /// Among equal machines one always reports the least, while the others pile up steps. So that alone names nobody.
-    fn holder(&self, standing: &[Claim]) -> Limiter {
+    fn holder(&self, standing: &[Claim], steps: u32) -> Limiter {
+        match self.own.reach {
+            Some(_) => self.holder_by_reach(standing, steps).unwrap_or(Limiter::Nobody),
+            None => self.holder_by_steps(standing),
+        }
+    }
+
+    fn holder_by_reach(&self, standing: &[Claim], steps: u32) -> Option<Limiter> {
+        let newcomers = self.coming().filter(|(_, it)| it.reach.is_some());
+        let mut words = Vec::from_iter(self.words().chain(newcomers));
+        words.sort_by_key(|&(_, it)| (&it.reach, self.is_present(it)));
+        let ((key, lowest), (_, median)) = (words[0], words[words.len() / 2]);
+        // A block that has stopped short of every reach had another bound.
+        let has_stopped_it = self.cursor.is_none() || lowest.reach <= self.cursor;
+        let key = key.filter(|_| has_stopped_it && lowest.reach < median.reach)?;
+        let staged = ranked(standing, standing.len() / 2, |it| it.steps);
+        let is_idle = steps < staged.min(self.common_rate(standing)) / SCHEDULE_PARTS;
+        if !self.is_present(lowest) || self.newcomers.contains_key(&key) {
+            Some(Limiter::CatchingUp(key))
+        } else {
+            (is_idle || self.is_slow(lowest.staged.rate)).then_some(Limiter::Slow(key))
+        }
+    }
+
+    fn holder_by_steps(&self, standing: &[Claim]) -> Limiter {
         let lowest =
             standing.iter().min_by_key(|it| (it.steps, it.is_present)).expect("its own report stands");
         let median = ranked(standing, standing.len() / 2, |it| it.steps);
@@ -380,4 +423,51 @@ fn trickle(rate: u32) -> u32 {
 /// The value that has `rank` others below it.
 fn ranked(standing: &[Claim], rank: usize, read: impl Fn(&Claim) -> u32) -> u32 {
     *Vec::from_iter(standing.iter().map(read)).select_nth_unstable(rank).1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HEIGHT: Height = 20;
+
+    fn key(number: u8) -> PublicKey {
+        PublicKey([number; 32])
+    }
+
+    fn at(key: u8) -> Position {
+        Position { key: vec![key], ..Position::default() }
+    }
+
+    /// Four validators and a newcomer have staged 600 steps each. One of them reported a lower reach so many blocks ago.
+    fn limiter((laggard, age): (u8, Height), (cursor, steps): (u8, u32)) -> Option<Limiter> {
+        let (mut reports, staged) =
+            (Reports::new(Some(key(0)), (0..4).map(key)), Staged { steps: 600, rate: 600 });
+        reports.set_newcomers([key(4)].into_iter());
+        let next =
+            Next { height: HEIGHT, enacted_at: Some(HEIGHT - 5), is_awaited: false, can_be_staged: true };
+        reports.set_own(next, 600, staged, Some(at(200)));
+        for peer in 1..=4 {
+            let (reach, age) = if peer == laggard { (50, age) } else { (200, 0) };
+            reports.hear_staged(key(peer), staged);
+            reports.hear_reach(key(peer), at(reach), u32::MAX);
+            reports.hear(key(peer), &Report::new(HEIGHT - age, 600, 0));
+        }
+        reports.set_cursor(Some(at(cursor)));
+        reports.committed(HEIGHT, steps, true, None);
+        reports.limiter()
+    }
+
+    #[test]
+    fn whoever_has_the_reach_that_a_block_stopped_at_is_named() {
+        assert_eq!(limiter((3, 4), (51, 37)), Some(Limiter::CatchingUp(key(3))), "it is silent");
+        assert_eq!(limiter((3, 0), (51, 37)), Some(Limiter::Slow(key(3))), "it is slow to level");
+        assert_eq!(limiter((4, 0), (50, 37)), Some(Limiter::CatchingUp(key(4))), "it is a newcomer");
+    }
+
+    #[test]
+    fn nobody_is_named_for_a_block_that_went_far_or_had_another_bound() {
+        assert_eq!(limiter((3, 0), (50, 500)), Some(Limiter::Nobody));
+        assert_eq!(limiter((3, 4), (20, 37)), Some(Limiter::Nobody));
+    }
 }

@@ -176,6 +176,7 @@ impl Producer {
         executed.work.recovery = waited;
         executed.work.catching_up = catching_up || self.standing.is_recovering() && !waited.is_zero();
         let goes_on = block.header.migration.phase == Phase::Migrating;
+        self.reports.set_cursor(block.chunk_end().cloned());
         self.reports.committed(height, block.header.sweep_steps, goes_on, executed.bound);
         let storing = Storing { block, seal, executed, spent: self.take_draft(&parent) };
         self.start(Running::Committing(ticket), Task::Commit(storing));

@@ -1,6 +1,7 @@
 //! More traffic than blocks hold, on enough validators that each has a small share of a block.
 
 mod blocked;
+mod coming_blocks;
 mod first_traffic;
 mod large_blocks;
 mod relay;

@@ -165,11 +165,13 @@ impl Calls {
 
     /// As many calls for block `height` as a block has had on average. Once the traffic has ended, they repeat its first.
     pub fn usual_block(&mut self, height: Height) -> Result<Vec<Transaction>, Error> {
-        let mut calls = Vec::new();
+        let (mut calls, sampled) = (Vec::new(), self.sample.calls.len());
         let usual = |Arrivals { blocks, calls, .. }| calls.div_ceil(blocks.max(1)).max(1) as usize;
         while (self.recorded.is_some() || self.synthetic.is_some()) && calls.len() < usual(self.arrivals) {
             calls.extend(self.of_traffic(height)?);
         }
+        // Recorded calls cannot be read again, so only those stay in the sample.
+        self.sample.calls.truncate(sampled.max(self.sample.recorded as usize));
         let lacking = usual(self.arrivals).saturating_sub(calls.len());
         let repeats =
             Vec::from_iter(self.sample.calls.iter().take(lacking).map(|it| (it.signer, it.call.clone())));

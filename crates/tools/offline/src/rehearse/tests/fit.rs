@@ -20,8 +20,19 @@ fn ledger_beyond_the_cache() -> Ledger {
 
 /// Marrow's ratio of traffic to capacity, at a tenth of both.
 fn fit_of_the_standard_traffic(path: &Path, cached_bytes: Option<u64>) -> (Fit, State) {
-    let params = Params::for_devnet(Duration::from_secs(2), 2).with_capacity(666).unwrap();
-    let state = open(path).unhindered(Params { cached_bytes, ..params }).unwrap();
+    fit_under(None, path, cached_bytes)
+}
+
+/// The same under other `code` for that layout.
+fn fit_under(code: Option<&[u8]>, path: &Path, cached_bytes: Option<u64>) -> (Fit, State) {
+    let usual = Params::for_devnet(Duration::from_secs(2), 2).with_capacity(666).unwrap();
+    let params = Params { cached_bytes, ..usual };
+    let state = match code {
+        Some(code) => {
+            open(path).rehearsal_as(code, Mode::forward(false), Ceiling::default(), params).unwrap().unwrap()
+        }
+        None => open(path).unhindered(params).unwrap(),
+    };
     let mut calls = Calls::new(&state, None, 300, 1, params.block_time_ms).unwrap();
     (Fit::of(&state, &mut calls, 666).unwrap().unwrap(), state)
 }
@@ -31,13 +42,14 @@ fn the_standard_traffic_fits_under_every_shipped_module_beyond_the_cache() {
     let ledger = ledger_beyond_the_cache();
     let mut path = ledger.path.clone();
     for name in ["v1", "v2", "v2.1", "v3", "v4", "v4.1", "jobs"] {
-        if name != "v1" {
-            let (code, out) = (module(&format!("marrow-{name}")), ledger.root.path().join(name));
+        let (code, out) = (module(&format!("marrow-{name}")), ledger.root.path().join(name));
+        if crate::compile(&code).unwrap().manifest().layout != open(&path).system().layout {
             assert!(migrate(&path, &code, Default::default(), &out).unwrap().passed);
             path = out;
         }
-        let (cached, _) = fit_of_the_standard_traffic(&path, None);
-        let (beyond, state) = fit_of_the_standard_traffic(&path, Some(SMALL_CACHE));
+        let other = (Hash::of(&code) != open(&path).system().code_hash).then_some(&code[..]);
+        let (cached, _) = fit_under(other, &path, None);
+        let (beyond, state) = fit_under(other, &path, Some(SMALL_CACHE));
         assert!(state.residence().unwrap().is_on_disk(Part::Entries));
         assert!(beyond.problem().is_none(), "{name}: {beyond:?}");
         // Only the 30 operations on holds a second read the disk, and a read weighs two transfers.
