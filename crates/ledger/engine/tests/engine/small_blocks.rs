@@ -33,11 +33,10 @@ fn known_issue_the_smallest_block_holds_the_longest_memo() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: smallest-blocks")]
-fn known_issue_a_shorter_block_time_leaves_a_block_its_least_size() {
+fn a_shorter_block_time_leaves_a_block_its_least_size() {
     let mut chain = founded(7, 3);
     change_block_time(&mut chain, 100);
-    assert!(TRANSFERS_IN_BLOCK.contains(&chain.state.limits().transfers()), "known issue: smallest-blocks");
+    assert!(TRANSFERS_IN_BLOCK.contains(&chain.state.limits().transfers()));
 }
 
 #[test]

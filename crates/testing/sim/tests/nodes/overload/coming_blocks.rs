@@ -17,11 +17,16 @@ fn known_issue_calls_that_are_accepted_before_blocks_shrink_run() {
         let capacity = *capacities(block_time_ms).start();
         cluster.decide(Action::Capacity(CapacityChange { capacity, height })).await;
         cluster.reach(height - 2, &[0]).await;
-        let expires = height + 20;
-        let calls = Vec::from_iter((0..3000).map(|_| cluster.sign(expires, transfer("a0", "a1", 1))));
-        let accepted = Vec::from_iter(cluster.node(0).submit(calls).await.into_iter().flatten());
-        cluster.reach(expires + 1, &[0]).await;
-        let has_expired = |id| cluster.node(0).transaction(id) == Ok(TransactionStatus::Expired);
+        let (expires, mut accepted) = (height + 40, Vec::new());
+        for node in 0..4 {
+            let calls = Vec::from_iter((0..2000).map(|_| cluster.sign(expires, transfer("a0", "a1", 1))));
+            accepted
+                .extend(cluster.node(node).submit(calls).await.into_iter().flatten().map(|id| (node, id)));
+        }
+        cluster.reach(expires + 1, &[0, 1, 2, 3]).await;
+        assert_eq!(cluster.node(0).serving().unwrap().capacity(), capacity);
+        let has_expired =
+            |(node, id): &(usize, _)| cluster.node(*node).transaction(id) == Ok(TransactionStatus::Expired);
         assert!(!accepted.iter().any(has_expired), "known issue: reservations-ignore-coming-blocks");
     });
 }

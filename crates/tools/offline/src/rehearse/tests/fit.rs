@@ -52,9 +52,10 @@ fn the_standard_traffic_fits_under_every_shipped_module_beyond_the_cache() {
         let (beyond, state) = fit_under(other, &path, Some(SMALL_CACHE));
         assert!(state.residence().unwrap().is_on_disk(Part::Entries));
         assert!(beyond.problem().is_none(), "{name}: {beyond:?}");
-        // Only the 30 operations on holds a second read the disk, and a read weighs two transfers.
+        // Only the 30 operations on holds a second read the disk. Each reads one entry, or two from v3 on, and a
+        // read weighs two transfers.
         let added = beyond.capacity_needed - cached.capacity_needed;
-        assert!((30..=80).contains(&added), "{name}: {cached:?}, {beyond:?}");
+        assert!((50..=130).contains(&added), "{name}: {cached:?}, {beyond:?}");
     }
 }
 
