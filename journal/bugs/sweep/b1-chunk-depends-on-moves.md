@@ -11,7 +11,7 @@ The order of the work was written three times: for the steps of protocols 1 to 5
 
 **Tests.** `a_ceiling_that_runs_out_among_the_deletions_ends_every_way_there_alike` fails on 0.9.0's engine with those words. `any_split_of_a_chunk_gets_the_verdict_of_one_move` splits chunks at random, by steps, splices and rival proposals, at the least and the largest block weight of protocols 6 and 7.
 
-**A wrong guess.** The first version of the random test passed on the old engine. Its leaders ran into the registers at once, so a ceiling seldom ended among the deletions. It now lingers before the registers.
+**A wrong guess.** The first version of the random test passed on the old engine. Its leaders ran into the registers at once, so a ceiling seldom ended among the deletions. It now lingers before the registers, and fails if the old rounding is put back. It passed with 300 seeds, of which CI runs 12.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** From protocol 7 on, a chunk is invalid if it goes past the unit that spends [`most_rewritten_bytes`](../../decisions/bound-on-rewritten-bytes.md). Honest leaders keep to that under older protocols that name a chunk's end. The room that a node asks for uses the same function.
 
-**Test.** `a_chunk_ends_with_the_unit_that_spends_its_bytes`.
+**Test.** `a_chunk_ends_with_the_unit_that_spends_its_bytes`. The script holds, also with `AWAY=1` and as its control, in one run each. The fold took three blocks.
 
 **Cost.** A ledger of over 96 MiB takes at least three blocks from H to F. Opening a draft in a migration searches the tree for the farthest end, which reads about two pages for each bit of the number of items. That was not timed.
 

@@ -132,7 +132,7 @@ async fn a_successor_drops_nothing_of_the_operators_unless_told_to_and_names_it(
         skip_trial: true,
         ..Upgrade::new(code_hash, height, 2)
     }));
-    chain.decide(Action::BlockWeight(chain.state.system().block_weight + 1));
+    chain.decide(Action::BlockWeight(chain.state.system().block_weight - 1));
     chain.block(chain.approvals(Action::Resume)[..1].to_vec());
     let (path, out) = (chain.save().await, chain.ledger.root.path().join("successor"));
     let snapshot = Snapshot::open(&path, crate::runtimes()).unwrap();

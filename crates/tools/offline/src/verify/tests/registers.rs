@@ -164,7 +164,7 @@ async fn each_tool_carries_or_names_what_protocol_4_keeps() {
     chain.decide(Action::RemoveMembers(vec![removed]));
     chain.replace_validators();
     chain.decide(Action::Hold(None));
-    chain.decide(Action::BlockWeight(chain.state.system().block_weight + 1));
+    chain.decide(Action::BlockWeight(chain.state.system().block_weight - 1));
     let height = chain.state.height() + 50;
     chain.decide(Action::BlockTime(BlockTimeChange { height, block_time_ms: 5000 }));
     chain.block(chain.approvals(Action::Lift(None))[..1].into());
