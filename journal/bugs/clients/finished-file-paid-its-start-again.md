@@ -9,4 +9,6 @@ A node also forgets a repeat's old outcome when it pools that repeat anew.
 
 **Tests.** `engine/tests/engine/payment_records.rs`, which makes 72,000 blocks, and `test_a_file_that_has_lost_a_record_is_not_sent_again`.
 
+The script held in one run of 42 minutes. Its control was stopped early, since two cores could not carry both.
+
 **What is left.** Once all of a file's records have gone, the ledger takes it for a new one. Under protocol 6 a leap of the clock can still end a record inside a short repeat's life, and bytes that a node has refused can be sent again later.

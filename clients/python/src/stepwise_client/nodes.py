@@ -406,9 +406,8 @@ class Nodes:
             for answer in self.each(STATUS, _parse_tip, deadline):
                 if not isinstance(answer, Refused):
                     seen = sorted([*seen, answer], reverse=True)
-                if (tip := self._witnessed(seen, needed)) and max(seen[0][0], self.height) - tip[
-                    0
-                ] <= CLOSE_BLOCKS:
+                tip = self._witnessed(seen, needed)
+                if tip and max(seen[0][0], self.height) - tip[0] <= CLOSE_BLOCKS:
                     break
             if tip := self._witnessed(seen, needed):
                 return tip
