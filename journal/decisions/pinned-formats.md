@@ -74,7 +74,7 @@ No test pins the channels' quotas, which are in `consensus/src/network/mod.rs`.
 | A packed block, in the history from protocol 4 on and in a history archive: the signers' keys, the nonces and signatures, and Zstandard columns, in frames of up to 512 KiB, with the rest of the body and with the receipts, less their ids | The byte after `ffffffff` | `chain/tests/chain/history_archive.rs` |
 | A history archive. `FIRST-LAST.blocks` has an index's length and SHA-256, that index with each header and seal, and the packed blocks. `chain-HASH` has the handovers and the genesis document. An index, a block and a chain file may each take 64 MiB | After `SWARCH` | The same |
 | The latest commit of the state, which may not be durable | `stepwise-latest-v1` in `manifest.latest`, or `v2` with tiles | `state/tests/suite/checkpoints.rs` |
-| Saved staging, since 0.9.0. It is a cache, and what fails a check is left out | `stepwise-staged-v1` in `state/staged` | No bytes are pinned. 0.9.0's released network has one in each home |
+| Saved staging, since 0.9.0. It is a cache, and what fails a check is left out | `stepwise-staged-v1` in `state/staged`, with a further section since 0.10.0, and the empty files `state/N.lost` | No bytes are pinned. 0.9.0's released network has one in each home |
 | `last-votes` in a witness's home, since 0.9.0 | Not marked | `witness/src/tests/formats.rs` |
 | `progress.json` of `upgrade run`, the access log, and a module's section `stepwise-traffic`, since 0.9.0 | Not marked | Released, for the section alone |
 | A pack of consensus. The plain folders of earlier releases move into it at the first start, and `node release` moves them back | 1, after `SWPACK` in each frame | `host/src/runtime/pack/tests.rs` |

@@ -48,10 +48,11 @@ pub use proof::Proof;
 pub use store::{
     Store,
     cache::prefetch,
+    pins::Seal,
     saved::{Base, SAVED_NAME, Saved, SavedExcerpt},
     scratch::{Predictor, Scratch, Writing},
     space::TOLERATED_PERCENT,
-    spool::{Beside, Seal, Spool},
+    spool::{Beside, Spool},
     warming::{Need, NeededFile},
 };
 pub use sync::{Chunk, ChunkId, Held, ImportError, Importer, MAX_CHUNK_BYTES, Marks, Unpacked};

@@ -10,6 +10,7 @@ use super::{
     losses,
     manifest::Manifest,
     open_segments,
+    owners::{Owners, Unused, hash_of},
     record::Location,
     segment::{self, Segment},
 };
@@ -19,7 +20,8 @@ use crc32fast::Hasher;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io, mem,
-    sync::{Arc, Weak},
+    ops::Range,
+    sync::Arc,
 };
 use stepwise_types::{Hash, encode};
 
@@ -42,29 +44,17 @@ struct Latest {
 }
 
 /// What the next checkpoint has to do.
-#[derive(Default)]
 pub struct Unsynced {
     /// By segment, the file and what has been written to it, in order.
     written: BTreeMap<u32, (Arc<dyn DiskFile>, Vec<Run>)>,
-    /// The last checkpoint's manifest and that of one under way: their hashes, and the segments that they name.
-    saved: Vec<(Hash, BTreeSet<u32>)>,
-    /// The segments that only those commits use.
-    unused: BTreeMap<u32, Unused>,
-    /// The segments of each [`Base`](super::saved::Base). They stay until nothing holds it.
-    held: Vec<Weak<BTreeSet<u32>>>,
+    pub owners: Owners,
     /// The segments among `written` that a spool has filled, and whether they must stay out of memory.
     staged: BTreeMap<u32, bool>,
+    /// The runs that a checkpoint has read, in spooled segments of which commits may have adopted only a part.
+    pub checked: BTreeMap<u32, Vec<Run>>,
     latest: Option<Arc<dyn DiskFile>>,
     /// The manifest of the latest commit, unless a checkpoint has taken it.
     newest: Option<Manifest>,
-}
-
-/// A segment that the latest commit does not use.
-#[derive(Clone, Copy)]
-pub struct Unused {
-    pub size: u32,
-    /// Its file's version when a commit last used it, if that is known. Nothing may change it from then on.
-    pub version: Option<u64>,
 }
 
 /// Bytes that were written ahead of the commit that uses them.
@@ -94,14 +84,11 @@ impl StagedRun {
     }
 }
 
-fn outline(manifest: &Manifest) -> (Hash, BTreeSet<u32>) {
-    (Hash::of(&encode(manifest)), manifest.segments.keys().copied().collect())
-}
-
 impl Unsynced {
     /// That of a store whose latest commit is durable.
     pub fn after(manifest: &Manifest) -> Self {
-        Self { saved: vec![outline(manifest)], ..Self::default() }
+        let (written, staged, checked, latest, newest) = Default::default();
+        Self { written, owners: Owners::after(manifest), staged, checked, latest, newest }
     }
 
     pub fn note(&mut self, file: &Arc<dyn DiskFile>, run: Run) {
@@ -122,15 +109,37 @@ impl Unsynced {
         self.runs_of(manifest).filter_map(staged).collect()
     }
 
-    /// Whether a spool wrote this record, and no checkpoint has read it again.
+    /// Whether a spool wrote this record, and a checkpoint has yet to read it again.
     pub fn has_yet_to_check(&self, record: Location) -> bool {
         let runs = self.written.get(&record.segment).filter(|_| self.staged.contains_key(&record.segment));
-        runs.is_some_and(|(_, runs)| runs.iter().any(|(at, _)| at.offset <= record.offset))
+        runs.is_some_and(|(_, runs)| {
+            runs.iter().any(|(at, _)| (at.offset..at.offset + at.size).contains(&record.offset))
+        })
     }
 
-    /// Whether the last checkpoint uses a segment.
-    pub fn is_in_last_checkpoint(&self, number: u32) -> bool {
-        self.saved[0].1.contains(&number)
+    /// Has the next checkpoint read these bytes of a spooled segment once more, since a commit adopts from them.
+    pub fn check_again(&mut self, number: u32, file: &Arc<dyn DiskFile>, bytes: Range<u32>) {
+        let Some(runs) = self.checked.get_mut(&number) else { return };
+        let overlaps = |(at, _): &mut Run| at.offset < bytes.end && bytes.start < at.offset + at.size;
+        for run in Vec::from_iter(runs.extract_if(.., overlaps)) {
+            self.note(file, run);
+            self.staged.entry(number).or_default();
+        }
+    }
+
+    /// Forgets what a checkpoint has made durable, but for the staged runs that later commits may adopt from.
+    fn end_checkpoint(&mut self, manifest: &Manifest, pinned: &BTreeSet<u32>) {
+        let Self { written, staged, checked, owners, .. } = self;
+        owners.end_checkpoint();
+        written.retain(|number, (_, runs)| {
+            let durable = Vec::from_iter(runs.extract_if(.., |run| is_within(run, manifest)));
+            if staged.contains_key(number) && !durable.is_empty() {
+                checked.entry(*number).or_default().extend(durable);
+            }
+            !runs.is_empty()
+        });
+        staged.retain(|number, _| written.contains_key(number));
+        checked.retain(|number, _| pinned.contains(number));
     }
 
     /// The runs that lie within a commit.
@@ -152,46 +161,6 @@ impl Unsynced {
             joins
         });
         runs
-    }
-
-    /// Keeps these segments for as long as anything else has the list.
-    pub fn hold(&mut self, segments: &Arc<BTreeSet<u32>>) {
-        self.held.retain(|it| it.strong_count() > 0);
-        self.held.push(Arc::downgrade(segments));
-    }
-
-    /// Notes a segment that no commit uses.
-    pub fn note_unused(&mut self, number: u32, unused: Unused) {
-        self.unused.insert(number, unused);
-    }
-
-    /// What was noted of such a segment.
-    pub fn unused(&self, number: u32) -> Option<Unused> {
-        self.unused.get(&number).copied()
-    }
-
-    /// Takes a segment off that list, and gives its size.
-    pub fn take_unused(&mut self, number: u32) -> Option<u32> {
-        self.unused.remove(&number).map(|it| it.size)
-    }
-
-    fn held(&self) -> Vec<Arc<BTreeSet<u32>>> {
-        self.held.iter().filter_map(Weak::upgrade).collect()
-    }
-
-    /// The size of the unused segments that are held, or of the others.
-    fn unused_bytes(&self, are_held: bool) -> u64 {
-        let held = self.held();
-        let counts = |(number, _): &(&u32, _)| held.iter().any(|it| it.contains(number)) == are_held;
-        self.unused.iter().filter(counts).map(|(_, it)| u64::from(it.size)).sum()
-    }
-
-    /// Gives the unused segments that no durable manifest names, and that nothing holds.
-    pub fn take_removable(&mut self) -> Vec<(u32, Unused)> {
-        let held = self.held();
-        let named = self.saved.iter().map(|(_, named)| named).chain(held.iter().map(Arc::as_ref));
-        let is_free = |number: &u32, _: &mut Unused| named.clone().all(|named| !named.contains(number));
-        self.unused.extract_if(.., is_free).collect()
     }
 }
 
@@ -218,12 +187,12 @@ impl Store {
 
     /// The size of the segments that the next checkpoint removes.
     pub fn reclaimable_bytes(&self) -> u64 {
-        self.shared.unsynced.lock().unused_bytes(false)
+        self.shared.unsynced.lock().owners.unused_bytes(false)
     }
 
     /// The size of the segments that stay only because a [`Base`](super::saved::Base) holds them.
     pub fn held_bytes(&self) -> u64 {
-        self.shared.unsynced.lock().unused_bytes(true)
+        self.shared.unsynced.lock().owners.unused_bytes(true)
     }
 
     fn save_newest(&self, disk: &dyn Disk) -> Result<()> {
@@ -231,9 +200,9 @@ impl Store {
         let Some(manifest) = unsynced.newest.take() else { return Ok(()) };
         let dirty = BTreeSet::from_iter(unsynced.runs_of(&manifest).map(|(at, _)| at.segment));
         let files = Vec::from_iter(dirty.iter().map(|number| unsynced.written[number].0.clone()));
-        let has_new_files = !dirty.is_subset(&unsynced.saved[0].1);
+        let has_new_files = !dirty.iter().all(|number| unsynced.owners.is_in_last_checkpoint(*number));
         let (staged, mut buffer) = (unsynced.staged_runs_of(&manifest), Vec::new());
-        unsynced.saved.push(outline(&manifest));
+        unsynced.owners.begin_checkpoint(&manifest);
         drop(unsynced);
 
         disk.sync_files(&files)?;
@@ -246,15 +215,10 @@ impl Store {
         }
         manifest.save(disk)?;
 
+        let pinned = self.shared.spooled.pinned();
         let mut unsynced = self.shared.unsynced.lock();
-        unsynced.saved.remove(0);
-        unsynced.written.retain(|_, (_, runs)| {
-            runs.retain(|run| !is_within(run, &manifest));
-            !runs.is_empty()
-        });
-        let Unsynced { staged, written, .. } = &mut *unsynced;
-        staged.retain(|number, _| written.contains_key(number));
-        let removable = unsynced.take_removable();
+        unsynced.end_checkpoint(&manifest, &pinned);
+        let removable = unsynced.owners.take_removable();
         drop(unsynced);
         self.remove_segments(removable)
     }
@@ -265,7 +229,7 @@ impl Store {
         let unused = BTreeMap::from_iter(unused.iter().map(|(number, it)| (*number, note(it))));
         let mut unsynced = self.shared.unsynced.lock();
         unsynced.written.retain(|number, _| !unused.contains_key(number));
-        unsynced.unused.extend(unused);
+        unsynced.owners.note_unused(unused);
         unsynced.newest = Some(manifest);
     }
 
@@ -274,11 +238,11 @@ impl Store {
         let (manifest, mut unsynced) =
             (self.shared.latest.read().manifest.clone(), self.shared.unsynced.lock());
         let magic = MAGIC[usize::from(manifest.has_tiles)];
-        let follows = unsynced.saved.iter().map(|(hash, _)| *hash).collect();
+        let follows = unsynced.owners.checkpoints();
         let body = encode(&Latest { follows, runs: unsynced.runs_of(&manifest).collect(), manifest });
         let file = mem::take(&mut unsynced.latest).map_or_else(|| self.shared.disk.create(LATEST), Ok)?;
         unsynced.latest = Some(file.clone());
-        let removable = unsynced.take_removable();
+        let removable = unsynced.owners.take_removable();
         drop(unsynced);
         file.write_at(0, &[magic, &encode(&(&body, Hash::of(&body)))].concat())?;
         self.remove_segments(removable)
@@ -287,8 +251,9 @@ impl Store {
     /// Those that a failure leaves stay on the list, for the next time.
     pub(super) fn remove_segments(&self, removable: Vec<(u32, Unused)>) -> Result<()> {
         removable.iter().enumerate().try_for_each(|(done, (number, _))| {
-            self.remove_segment(*number)
-                .inspect_err(|_| self.shared.unsynced.lock().unused.extend(removable[done..].iter().copied()))
+            self.remove_segment(*number).inspect_err(|_| {
+                self.shared.unsynced.lock().owners.note_unused(removable[done..].iter().copied())
+            })
         })
     }
 
@@ -347,7 +312,7 @@ fn whole_after(
     let Latest { follows, manifest, runs } =
         borsh::from_slice(&body).ok().filter(|_| Hash::of(&body) == hash)?;
     let manifest = Manifest { has_tiles, ..manifest };
-    follows.contains(&outline(durable).0).then_some(())?;
+    follows.contains(&hash_of(durable)).then_some(())?;
     let is_adopted =
         |number| manifest.segments.contains_key(number) && !durable.segments.contains_key(number);
     (!losses::recorded(disk).ok()?.iter().any(is_adopted)).then_some(())?;

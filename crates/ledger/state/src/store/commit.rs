@@ -13,10 +13,10 @@ use super::{
     cache::prefetch,
     files::Files,
     manifest::Manifest,
+    pins::Pinned,
     record::{Address, Location, USUAL_BYTES},
     segment::{self, Segments, Stream},
     space::Cleaning,
-    spool::Pinned,
     tally::Tally,
 };
 use crate::{
@@ -60,8 +60,10 @@ pub(super) struct Placed {
 impl Store {
     /// The steps of [`Store::commit`]. After a failure `segments` no longer matches the disk.
     pub(super) fn write_commit(&self, segments: &mut Segments, tree: &Tree, note: &[u8]) -> Result<()> {
-        let pinned =
-            self.shared.spooled.offer_to(segments, |number| self.shared.unsynced.lock().take_unused(number));
+        let pinned = self
+            .shared
+            .spooled
+            .offer_to(segments, |number| self.shared.unsynced.lock().owners.take_back(number));
         let written = self.count_stored_records(segments, tree, &pinned)?;
         // A build has no checksums, so it cannot be left to a checkpoint.
         segments.sync(&*self.shared.disk)?;
@@ -163,7 +165,10 @@ impl Store {
 
     fn tally(&self, segments: &Segments, tree: &Tree) -> Result<Option<Vec<i64>>> {
         let latest = self.shared.latest.read().tree.clone();
-        let tally = Tally::new(segments.all.keys().copied(), &self.shared.cache);
+        let mut tally = Tally::new(segments.all.keys().copied(), &self.shared.cache);
+        for number in self.shared.unsynced.lock().checked.keys() {
+            segments.all.get(number).into_iter().for_each(|it| tally.watch(*number, it.usage.size));
+        }
         for range in Range::ALL {
             let [(was, old), (trie, new)] =
                 [&latest, tree].map(|it| (it.trie(range), it.top(range).as_slice()));
@@ -172,6 +177,9 @@ impl Store {
             } else {
                 tally.compare(was, old, &[]).and_then(|()| tally.compare(trie, &[], new))?;
             }
+        }
+        for (number, bytes) in tally.gains() {
+            self.shared.unsynced.lock().check_again(number, &segments.all[&number].file, bytes);
         }
         Ok(tally.finish())
     }

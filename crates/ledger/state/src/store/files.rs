@@ -15,9 +15,9 @@ use super::{
     Shared,
     cache::Cache,
     delta, index, patch,
+    pins::Seal,
     record::{self, Address, Location, Record},
     segment::file_name,
-    spool::Seal,
 };
 use crate::{
     DiskFile, Fault, Result, Unreadable,

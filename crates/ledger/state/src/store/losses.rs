@@ -28,11 +28,11 @@ impl Shared {
     /// reached from a commit. It is no damage to the state then, nor while a restart would go back behind its adoption.
     pub(super) fn blame(&self, location: Location, is_unadopted: bool, damage: Fault) -> Fault {
         let number = location.segment;
-        let is_pinned = self.spooled.has(number);
+        let is_pinned = self.spooled.pinned().contains(&number);
         let unsynced = self.unsynced.lock();
         let is_staged = is_unadopted
             || unsynced.has_yet_to_check(location)
-            || is_pinned && !unsynced.is_in_last_checkpoint(number);
+            || is_pinned && !unsynced.owners.is_in_last_checkpoint(number);
         drop(unsynced);
         if is_staged || is_pinned {
             let lost = self.lose(number);

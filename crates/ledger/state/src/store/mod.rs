@@ -9,7 +9,9 @@ pub mod files;
 pub mod index;
 mod losses;
 mod manifest;
+mod owners;
 pub mod patch;
+pub mod pins;
 pub mod recent;
 pub mod record;
 pub mod rehash;
@@ -44,11 +46,11 @@ use cache::Cache;
 use checkpoint::{Unsynced, latest_manifest};
 use files::Files;
 use manifest::Manifest;
+use pins::Register;
 use record::Location;
 use saved::{Found, Saved};
 use segment::{Segment, Segments};
 use space::Cleaning;
-use spool::Register;
 use tally::Tally;
 
 /// How often a reader starts over because the writer removed a file that it was about to open.

@@ -1,6 +1,6 @@
 //! Finding room on a disk that runs short: in staged work for a commit, and in dead bytes for a writer that replaces much of a store.
 
-use super::{Store, segment::file_name, space::Cleaning, spool::Pinned};
+use super::{Store, pins::Pinned, segment::file_name, space::Cleaning};
 use crate::Result;
 
 /// What the cleaner copies for each commit.
@@ -28,7 +28,7 @@ impl Store {
         self.shared.spooled.empty_abandoned()?;
         if self.reclaimable_bytes() > 0 {
             self.checkpoint()?;
-            let removable = self.shared.unsynced.lock().take_removable();
+            let removable = self.shared.unsynced.lock().owners.take_removable();
             self.remove_segments(removable)?;
         }
         self.shared.disk.await_removals();

@@ -7,12 +7,13 @@
 use super::{
     Store,
     cache::Cache,
-    checkpoint::{Run, Unused, remove_uncommitted},
+    checkpoint::{Run, remove_uncommitted},
     copy::remove,
     files::Files,
+    owners::{Lease, Unused},
+    pins::{Seal, Written},
     record::Location,
     segment::{Segments, file_name},
-    spool::{Seal, Written},
     stored_tops,
 };
 use crate::{Disk, DiskFile, Excerpt, Fault, Range, Result, Spans, Tree, format::Summary};
@@ -40,7 +41,7 @@ struct Tops {
 #[derive(Clone)]
 pub struct Base {
     tree: Tree,
-    segments: Arc<BTreeSet<u32>>,
+    segments: Lease,
 }
 
 /// An excerpt that a spool has written.
@@ -65,7 +66,7 @@ pub struct Saved {
     sizes: BTreeMap<u32, u32>,
 }
 
-/// What the file holds, between [`MAGIC`] and a CRC-32. [`Versions`] follow it, except in a file of 0.9.0.
+/// What the file holds, between [`MAGIC`] and a CRC-32. [`Checks`] follow it, except in a file of 0.9.0.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Index {
     segments: BTreeMap<u32, Named>,
@@ -74,9 +75,15 @@ pub(super) struct Index {
     note: Vec<u8>,
 }
 
-/// The version of each segment that is not a spool's, as a commit has last left it. No read checks a borrowed page before a
-/// commit takes it back, so one that has another version by then is lost.
-type Versions = BTreeMap<u32, u64>;
+/// What else shows that a segment is intact.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Checks {
+    /// The version of each that is not a spool's, as a commit has last left it. No read checks a borrowed page before a commit
+    /// takes it back, so one that has another version by then is lost.
+    versions: BTreeMap<u32, u64>,
+    /// The runs that a checkpoint has read, of those that commits may have adopted only a part of.
+    runs: BTreeMap<u32, Vec<Run>>,
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Named {
@@ -99,7 +106,7 @@ struct Entry {
 #[derive(Default)]
 pub(super) struct Found {
     index: Index,
-    versions: Versions,
+    checks: Checks,
     files: Opened,
 }
 
@@ -121,9 +128,7 @@ impl Store {
     }
 
     fn hold(&self, tree: Tree, segments: BTreeSet<u32>) -> Base {
-        let segments = Arc::new(segments);
-        self.shared.unsynced.lock().hold(&segments);
-        Base { tree, segments }
+        Base { tree, segments: self.shared.unsynced.lock().owners.lease(segments) }
     }
 
     /// What was saved last, by this process or an earlier one.
@@ -156,17 +161,19 @@ impl Store {
             numbers.extend(&*segments);
             index.bases.push((tops_of(&tree)?, BTreeSet::clone(&segments)));
         }
-        let (mut grown, mut versions) = (Opened::new(), Versions::new());
+        let (mut grown, mut checks) = (Opened::new(), Checks::default());
         for &number in numbers.intersection(&present) {
             // A failed sync is reported once to each handle, and the store's must not miss it.
             let file = disk.open(&file_name(number))?;
             let spooled = all.written(number).map(|it| (it, self.shared.unsynced.lock().long_runs(number)));
             let size = file.size()? as u32;
             if spooled.is_none() {
-                let unused = self.shared.unsynced.lock().unused(number);
+                let unused = self.shared.unsynced.lock().owners.unused(number);
                 let version = unused.map_or_else(|| file.version().ok(), |it| it.version);
-                versions.extend(version.map(|it| (number, it)));
+                checks.versions.extend(version.map(|it| (number, it)));
             }
+            let runs = self.shared.unsynced.lock().checked.get(&number).cloned();
+            checks.runs.extend(runs.map(|it| (number, it)));
             let has_headers = self.shared.has_headers.lock().get(&number).copied();
             index.segments.insert(number, Named { size, has_headers, spooled });
             grown.extend((earlier.get(&number) != Some(&size)).then_some((number, file)));
@@ -177,7 +184,7 @@ impl Store {
         if grown.keys().any(|number| !earlier.contains_key(number)) {
             disk.sync()?;
         }
-        let mut bytes = [MAGIC, &encode(&index), &encode(&versions)].concat();
+        let mut bytes = [MAGIC, &encode(&index), &encode(&checks)].concat();
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         disk.replace(SAVED_NAME, &bytes)?;
         let (sizes, excerpts) = (index.sizes(), excerpts.into_iter().map(Some).collect());
@@ -203,7 +210,7 @@ impl Store {
     fn replace_saved(&self, saved: Saved) -> Result<()> {
         let earlier = std::mem::replace(&mut *self.shared.saved.lock(), saved);
         drop(earlier);
-        let removable = self.shared.unsynced.lock().take_removable();
+        let removable = self.shared.unsynced.lock().owners.take_removable();
         self.remove_segments(removable)
     }
 
@@ -228,7 +235,7 @@ impl Store {
     }
 
     /// Takes up what an earlier process has saved, in a store that has just been opened.
-    pub(super) fn resume(&self, Found { index, versions, files }: Found) {
+    pub(super) fn resume(&self, Found { index, mut checks, files }: Found) {
         let (tree, manifest) = (self.empty(), self.shared.latest.read().manifest.clone());
         let borrowed = BTreeSet::from_iter(index.excerpts.iter().flat_map(|it| &it.segments));
         let mut pins = BTreeMap::new();
@@ -237,6 +244,9 @@ impl Store {
                 (&index.segments[&number], &self.shared.unsynced);
             self.shared.has_headers.lock().extend(has_headers.map(|it| (number, it)));
             let committed = manifest.segments.get(&number).map(|usage| usage.size);
+            let mut checked = checks.runs.remove(&number).unwrap_or_default();
+            checked.extend(spooled.iter().filter(|_| committed >= Some(*size)).flat_map(|(_, runs)| runs));
+            unsynced.lock().checked.extend((!checked.is_empty()).then_some((number, checked)));
             let spooled = spooled.as_ref().filter(|_| committed < Some(*size));
             for run in spooled.iter().flat_map(|(_, runs)| runs) {
                 unsynced.lock().note_staged(file, *run, false);
@@ -244,9 +254,8 @@ impl Store {
             if borrowed.contains(&number) {
                 pins.insert(number, self.pin_saved(number, file, *size, spooled.map(|(written, _)| written)));
             } else if committed.is_none() {
-                unsynced
-                    .lock()
-                    .note_unused(number, Unused { size: *size, version: versions.get(&number).copied() });
+                let unused = Unused { size: *size, version: checks.versions.get(&number).copied() };
+                unsynced.lock().owners.note_unused([(number, unused)]);
             }
         }
         self.shared.spooled.watch_unused(&manifest);
@@ -282,7 +291,7 @@ impl Tops {
 }
 
 impl Index {
-    fn load(disk: &dyn Disk) -> Option<(Self, Versions)> {
+    fn load(disk: &dyn Disk) -> Option<(Self, Checks)> {
         let bytes = disk.read(SAVED_NAME).ok()?;
         let (body, _) =
             bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum)?;
@@ -299,7 +308,7 @@ impl Found {
     /// Reads the index, and has the latest commit's `segments` include the later bytes that it names. It leaves
     /// out the `lost` ones.
     pub fn in_folder(disk: &dyn Disk, segments: &mut Segments, lost: &BTreeSet<u32>) -> Result<Self> {
-        let Some((index, versions)) = Index::load(disk) else {
+        let Some((index, checks)) = Index::load(disk) else {
             remove(disk, SAVED_NAME)?;
             return Ok(Self::default());
         };
@@ -319,7 +328,7 @@ impl Found {
                 _ if is_committed => true,
                 Some((written, _)) => written.is_in(&*file),
                 None if committed.is_some() || !adoptable.contains(&number) => true,
-                None => file.version().is_ok_and(|found| versions.get(&number) == Some(&found)),
+                None => file.version().is_ok_and(|found| checks.versions.get(&number) == Some(&found)),
             };
             if is_intact {
                 // They are dead to the store, which must not write over them.
@@ -330,7 +339,7 @@ impl Found {
                 files.insert(number, file);
             }
         }
-        Ok(Self { index, versions, files })
+        Ok(Self { index, checks, files })
     }
 
     pub fn has(&self, number: u32) -> bool {

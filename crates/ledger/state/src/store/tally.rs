@@ -2,6 +2,8 @@
 
 use std::{
     cmp::min_by_key,
+    collections::BTreeMap,
+    ops::Range,
     sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed},
 };
 
@@ -11,6 +13,7 @@ use super::{
     cache::{Cache, prefetch},
     index::Index,
     record::{self, Address, Location},
+    segment::RUN_BYTES,
 };
 use crate::{
     Result,
@@ -35,14 +38,17 @@ const SIGNS: [i64; 2] = [-1, 1];
 pub struct Tally<'a> {
     /// Sorted by segment number.
     changes: Vec<(u32, AtomicI64)>,
+    /// For some of them, the change in each [`RUN_BYTES`] of the file.
+    parts: BTreeMap<u32, Vec<AtomicI64>>,
     met_removed_segment: AtomicBool,
     cache: &'a Cache,
 }
 
-/// Adds up the records that come in a row from one segment, before it touches what the threads share.
+/// Adds up the records that come in a row from one part of a segment, before it touches what the threads share.
 struct Counter<'a> {
     tally: &'a Tally<'a>,
-    run: Option<(u32, i64)>,
+    /// The segment and the part of it, and their change.
+    run: Option<((u32, u32), i64)>,
 }
 
 /// A node on disk, in whose place the new tree has one in memory.
@@ -57,7 +63,20 @@ impl<'a> Tally<'a> {
     /// Starts at zero for each of the sorted `segments`. Dead branches are dropped from `cache`.
     pub fn new(segments: impl Iterator<Item = u32>, cache: &'a Cache) -> Self {
         let changes = segments.map(|number| (number, AtomicI64::new(0))).collect();
-        Self { changes, met_removed_segment: AtomicBool::new(false), cache }
+        Self { changes, parts: BTreeMap::new(), met_removed_segment: AtomicBool::new(false), cache }
+    }
+
+    /// Also finds where this segment of so many bytes gains.
+    pub fn watch(&mut self, number: u32, size: u32) {
+        self.parts.insert(number, (0..size.div_ceil(RUN_BYTES)).map(|_| AtomicI64::new(0)).collect());
+    }
+
+    /// The parts of those segments that have more live bytes than before.
+    pub fn gains(&self) -> impl Iterator<Item = (u32, Range<u32>)> {
+        self.parts.iter().flat_map(|(&number, parts)| {
+            let gained = (0..).zip(parts).filter(|(_, change)| change.load(Relaxed) > 0);
+            gained.map(move |(part, _)| (number, part * RUN_BYTES..(part + 1) * RUN_BYTES))
+        })
     }
 
     /// The change for each segment, or `None` if a tree uses a segment that is not among them.
@@ -190,14 +209,18 @@ impl Counter<'_> {
 
     #[inline]
     fn add(&mut self, location: Location, sign: i64) {
-        if self.run.is_some_and(|(segment, _)| segment != location.segment) {
+        let place = (location.segment, location.offset / RUN_BYTES);
+        if self.run.is_some_and(|(last, _)| last != place) {
             self.flush();
         }
-        self.run.get_or_insert((location.segment, 0)).1 += sign * i64::from(location.size);
+        self.run.get_or_insert((place, 0)).1 += sign * i64::from(location.size);
     }
 
     fn flush(&mut self) {
-        let Some((segment, change)) = self.run.take() else { return };
+        let Some(((segment, part), change)) = self.run.take() else { return };
+        if let Some(part) = self.tally.parts.get(&segment).and_then(|parts| parts.get(part as usize)) {
+            part.fetch_add(change, Relaxed);
+        }
         match self.tally.changes.binary_search_by_key(&segment, |(number, _)| *number) {
             Ok(index) => _ = self.tally.changes[index].1.fetch_add(change, Relaxed),
             Err(_) => self.tally.met_removed_segment.store(true, Relaxed),

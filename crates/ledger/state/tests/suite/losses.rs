@@ -55,6 +55,37 @@ fn work_in_a_damaged_file_is_not_taken_up_again_whoever_found_the_damage() {
 }
 
 #[test]
+fn a_flip_in_the_part_of_a_file_that_is_not_adopted_yet_does_not_reach_the_state() {
+    for restarts in [false, true] {
+        let (disk, mut store, mut excerpt, files) = saved();
+        let low = excerpt.tree.nth(Range::Entries, 100).unwrap().unwrap().0;
+        store
+            .commit(&store.empty().overlaid(&excerpt.within(&Spans::between(&[], Some(&low)))).unwrap(), &[])
+            .unwrap();
+        if restarts {
+            store
+                .save(Vec::from_iter(store.saved().excerpts.into_iter().flatten()), b"note".to_vec())
+                .unwrap();
+            disk.crash(1);
+            store = Store::open(Arc::new(disk.clone())).unwrap();
+            excerpt = store.saved().excerpts[0].clone().unwrap().excerpt;
+        }
+        let all = store.latest().0.overlaid(&excerpt).unwrap();
+        // A byte that the state has the file of, and does not use.
+        let staged = store.staged_files();
+        let harms_nothing = |name: &&String| {
+            let (copy, last) = (disk.copy(), disk.open(name).unwrap().size().unwrap() - 1);
+            let is_harmless =
+                copy.flip(name, last) && Store::open_read_only(Arc::new(copy)).unwrap().audit().is_ok();
+            is_harmless && disk.flip(name, last)
+        };
+        assert!(files.iter().filter(|it| !staged.contains(it)).filter(harms_nothing).count() > 0);
+        assert!(matches!(store.commit(&all, &[]), Err(Fault::Unstaged(_))));
+        assert_eq!(resumed(&disk), [false, true]);
+    }
+}
+
+#[test]
 fn damage_to_the_state_is_called_so_beside_a_lost_staged_file() {
     let (disk, store) = new_store();
     store.commit(&Version::filled(&store, &mut random(3), 300).tree, &[]).unwrap();
@@ -64,6 +95,16 @@ fn damage_to_the_state_is_called_so_beside_a_lost_staged_file() {
     }
     assert!(own.len() > 1 && matches!(staged.excerpt.tree.check(&|_| ()), Err(Fault::Unstaged(_))));
     assert!(matches!(store.audit(), Err(Fault::Damaged(_))));
+}
+
+/// Its node restarts, and runs the blocks since the last checkpoint again.
+#[test]
+#[should_panic(expected = "known issue: rotten-staged-bit-halts-again")]
+fn known_issue_a_store_goes_on_after_damage_to_staged_work_that_a_commit_has_adopted() {
+    let (disk, store, excerpt, files) = saved();
+    store.commit_unsynced(&store.empty().overlaid(&excerpt).unwrap(), &[]).unwrap();
+    assert!(disk.flip(&files[0], 20) && store.checkpoint().is_err());
+    assert!(store.commit(&store.empty(), &[]).is_ok(), "known issue: rotten-staged-bit-halts-again");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Upgrades under ordinary faults.
 
 use crate::pass;
-use stepwise_sim::{Character, Costs, Migration, Scenario, Witnesses, Workload, simulate};
+use stepwise_sim::{Character, Costs, Fault, Migration, Scenario, Witnesses, Workload, simulate};
 use stepwise_types::Params;
 
 #[test]
@@ -15,6 +15,25 @@ fn a_few_seeds_keep_every_promise() {
     ];
     // Ten of them give v2 the ceiling, the faulty code and the pause. The others give those to v3.
     pass(Scenario::migration, 0..16, &[&lies[..], &events, &paced].concat());
+}
+
+/// It leaves out the budget, since blocks that need lost work overrun. That known issue has tests of its own.
+#[test]
+fn damage_to_saved_work_costs_one_restart_at_most() {
+    let scenario = |seed| {
+        let usual = Scenario::migration(seed);
+        let faults = vec![Fault::FlippedStagedByte, Fault::FlippedStagedByte, Fault::Kill];
+        let checkers = Vec::from_iter(usual.checkers.iter().copied().filter(|it| it.name != "budget"));
+        Scenario { faults, checkers, longest_calm: usual.params.block_time(), ..usual }
+    };
+    pass(scenario, 0..4, &["damaged staged files", "halts"]);
+}
+
+#[test]
+fn no_node_halts_with_just_the_room_that_readiness_asks_for() {
+    let faults = vec![Fault::ExactRoom, Fault::ExactRoom, Fault::Kill, Fault::Outage];
+    let scenario = |seed| Scenario { faults: faults.clone(), ..Scenario::migration(seed) };
+    assert!(!pass(scenario, 0..4, &["disks with just enough room", "folds"]).contains_key("halts"));
 }
 
 seq_macro::seq!(N in 0..2 {

@@ -25,7 +25,7 @@ use crate::{
 use rayon::prelude::*;
 use std::sync::Arc;
 use stepwise_state::{Base, Excerpt, Extent, Range, Seal, Tree};
-use stepwise_types::Height;
+use stepwise_types::{Height, limits::most_rewritten_bytes};
 
 /// A piece writes about this much. One piece is under way at a time, so a commit never queues behind more.
 const PIECE_BYTES: u64 = 8 << 20;
@@ -265,7 +265,9 @@ impl Piece<'_> {
         let is_near = ahead.bytes < least
             && matches!(&ahead.gap, Some(Gap::Stretch(cursor))
             if cursor.position().is_some_and(|(range, key)| table.passed(range, key) < table.stretches.len()));
-        Ok(is_wanted && free > RESERVE_BYTES && (is_near || has_memory && free > reserve))
+        // Every node has the room for one block's chunk.
+        let is_in_chunk = has_memory && table.bytes() < most_rewritten_bytes(ledger_bytes(&self.base));
+        Ok(is_wanted && (is_in_chunk || free > RESERVE_BYTES && (is_near || has_memory && free > reserve)))
     }
 
     fn stretch(&mut self, range: Range, from: &[u8], most_weight: u64) -> Result<(), Fault> {

@@ -81,6 +81,17 @@ fn a_stager_leaves_room_for_the_history_even_if_a_block_waits() {
 }
 
 #[test]
+fn a_stager_with_just_the_room_that_is_asked_for_stages_a_chunk_ahead() {
+    let mut follower = Follower::at_upload("marrow-v2", &accounts(3000, 0), 1, 4);
+    follower.approach();
+    let (state, disk) = (&follower.chain.state, &follower.chain.disk);
+    disk.set_capacity(Some(
+        disk.used_bytes() + MigrationRoom::of(state.tree(), state.growth().unwrap()).bytes(),
+    ));
+    assert!(follower.stage_all().is_all);
+}
+
+#[test]
 fn a_stager_is_in_trouble_until_it_gets_further() {
     let mut follower = Follower::at_upload("marrow-v2", &accounts(300, 0), 1, 8);
     follower.chain.disk.fail_drains(true);
