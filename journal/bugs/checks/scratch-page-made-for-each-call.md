@@ -8,4 +8,6 @@
 
 **Test.** `a_scratch_store_predicts_a_page_once_for_reads_in_a_row`.
 
+**Not checked.** I did not run the tester's audit again, so the test's count of predictions is the only evidence.
+
 **Cost.** A copy of each page that is read alone, and up to 1 MiB for each thread. A schedule whose accounts come in no order still makes one page for each call.

@@ -159,6 +159,11 @@ impl Trial {
         self.shadows.push(Shadow::new(parent, block, postings));
     }
 
+    /// Has the blocks that have waited long by the `latest` state put off most calls of their common kinds.
+    pub fn keep_up_with(&mut self, latest: &State) {
+        self.shadows.hurry(latest.height().saturating_sub(notice::patience(latest)));
+    }
+
     /// Repeats a few hundred more calls of each block that it has taken.
     pub fn shadow_some(&mut self) -> Result<(), Fault> {
         self.shadows.step(&self.candidate, &mut self.log, STEP_WEIGHT)

@@ -15,9 +15,12 @@ use stepwise_vm::{Manifest, abi::Register};
 /// Where a report cannot be withdrawn, it also waits for this many shadowed blocks, while as many are left.
 const SHADOWED_BLOCKS: u64 = 20;
 
-/// A shadow run is *behind* if more blocks wait for it than this, and those took longer than this.
-const WAITING_BLOCKS: u64 = 3;
-const WAITING_MS: u64 = 10_000;
+/// A block is repeated in a hurry once it has waited for so many more, and for so long.
+const PATIENCE_BLOCKS: u64 = 2;
+const PATIENCE_MS: u64 = 8_000;
+
+/// A shadow run is *behind* if a block has waited over so many times as long.
+const BEHIND_FACTOR: u64 = 3;
 
 /// The blocks for the upload, for compiling, and for a report to reach the chain.
 const SPARE_BLOCKS: u64 = 3;
@@ -73,7 +76,7 @@ pub fn is_time_to_report(state: &State, covered: TrialCoverage) -> bool {
 pub fn report(state: &State, log: &Log, is_ready: bool) -> Report {
     let waiting = log.shadowed.map_or(0, |last| state.height().saturating_sub(last));
     let is_binding = awaits_trial(state) && !log.is_of_rollback;
-    let is_behind = waiting > WAITING_BLOCKS.max(WAITING_MS / state.params().block_time_ms.max(1));
+    let is_behind = waiting > BEHIND_FACTOR * patience(state);
     let is_last_chance = state.system().pending.iter().any(|it| state.height() + SPARE_BLOCKS >= it.deadline);
     if is_binding && is_behind && is_ready && is_last_chance {
         Report::Objection(Readiness::objection(format!("its shadow run is {waiting} blocks behind")))
@@ -82,6 +85,11 @@ pub fn report(state: &State, log: &Log, is_ready: bool) -> Report {
     } else {
         Report::Ready
     }
+}
+
+/// The blocks for which one may wait, and still have every call compared at once.
+pub(crate) fn patience(state: &State) -> u64 {
+    PATIENCE_BLOCKS.max(PATIENCE_MS / state.params().block_time_ms.max(1))
 }
 
 /// What a validator has to tell the chain.

@@ -44,6 +44,9 @@ const SIGNER_WEIGHT_PER_CALL: u64 = 5 * CALL_WEIGHT;
 const RARE_CALLS: usize = 16;
 const RARE_ROOM: usize = 16;
 
+/// In a hurry, about so many calls of each kind are compared, and so all of a kind that has no more.
+const HURRIED_CALLS: usize = 256;
+
 /// This only sizes the steps, so a rough figure will do.
 const GAS_PER_WEIGHT: u64 = 10;
 
@@ -63,7 +66,9 @@ pub struct Shadow {
     pub is_displaced: bool,
     /// In a further pass, the places of the only calls to compare.
     only: Option<BTreeSet<usize>>,
-    /// The places of the calls that need a new register, and the numbers of those registers.
+    /// Whether it only samples the common kinds, to catch up.
+    pub is_hurried: bool,
+    /// The places of the calls that are put off, and the numbers of the new registers that they need.
     waiting: BTreeSet<usize>,
     pub needs: BTreeSet<u8>,
 }
@@ -84,7 +89,7 @@ pub struct Repeated {
 enum Compared {
     With(Vec<Problem>),
     Exempt,
-    /// Its signer has had its share.
+    /// Its signer has had its share, or it is put off.
     Unaffordable,
 }
 
@@ -162,6 +167,7 @@ impl Shadow {
             checks_totals: parent.rules().checks_totals,
             shares: BTreeMap::new(),
             only: None,
+            is_hurried: false,
             waiting: BTreeSet::new(),
             needs: BTreeSet::new(),
         }
@@ -192,10 +198,17 @@ impl Shadow {
         self.fork.counted = Some(counted);
     }
 
-    /// A further pass for the calls that needed a new register, if any did.
+    /// A further pass for the calls that were put off, if any were.
     pub fn again(mut self) -> Option<Self> {
         let only = Some(std::mem::take(&mut self.waiting)).filter(|it| !it.is_empty())?;
-        Some(Self { fork: self.fork.afresh(), next: 0, shares: BTreeMap::new(), only: Some(only), ..self })
+        Some(Self {
+            fork: self.fork.afresh(),
+            next: 0,
+            shares: BTreeMap::new(),
+            only: Some(only),
+            is_hurried: false,
+            ..self
+        })
     }
 
     /// Repeats calls of about this `weight`.
@@ -235,10 +248,12 @@ impl Shadow {
             self.fork.tidy();
             self.fork.room = if self.kinds[*kind] <= RARE_CALLS { RARE_ROOM } else { 1 };
             let is_due = self.only.as_ref().is_none_or(|only| only.contains(&place));
+            let stride = self.kinds[*kind].div_ceil(HURRIED_CALLS);
+            let is_put_off = self.is_hurried && !place.is_multiple_of(stride);
             let (payer, start) = ((call.member(), *kind), worker.weight);
             let share =
                 self.shares.get(&payer).unwrap_or(&(SIGNER_WEIGHT as i64)) + SIGNER_WEIGHT_PER_CALL as i64;
-            let compared = self.compare(&mut worker, &mut runners, call, is_due && share > 0);
+            let compared = self.compare(&mut worker, &mut runners, call, is_due && !is_put_off && share > 0);
             self.shares.insert(payer, share - (worker.weight - start) as i64);
             repeated.retried += u64::from(is_due && !self.is_first_pass());
             let problems = match compared {
@@ -257,6 +272,7 @@ impl Shadow {
                     continue;
                 }
                 Ok(Compared::Unaffordable) | Err(Stopped::TooLarge) => {
+                    self.waiting.extend(is_put_off.then_some(place));
                     repeated.uncompared += 1;
                     continue;
                 }

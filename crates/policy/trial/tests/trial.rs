@@ -634,6 +634,30 @@ fn a_validator_that_is_behind_is_not_ready_and_takes_its_word_back_before_the_lo
 }
 
 #[test]
+fn a_late_block_has_its_rare_calls_compared_at_once_and_the_rest_in_idle_time() {
+    let mut chain = Chain::new(&[("a0".to_owned(), 50_000, vec![]), ("a1".to_owned(), 0, vec![])]);
+    assert_eq!(chain.decide(Action::BlockWeight(400_000_000)), None);
+    let mut trial = begin(&mut chain, "faulty/marrow-v2-mint");
+    convert_all(&mut trial, &chain);
+    let mut calls = vec![transfer("a0", "a1", 1); 300];
+    (calls[1], calls[3]) = (transfer("a0", "a1", 4242), place_hold("a0", 1, 1));
+    assert_eq!(chain.block(0, &calls).len(), 300);
+    let (block, _, parent) = chain.history.last().unwrap();
+    trial.shadow(parent, block.clone(), &Default::default());
+    chain.idle_until(chain.state.height() + 3);
+    trial.keep_up_with(&chain.state);
+    while trial.coverage().blocks == 0 {
+        trial.shadow_some().unwrap();
+    }
+    // Those are the hold and every other transfer.
+    let TrialCoverage { calls, uncompared_calls, findings, .. } = trial.coverage();
+    assert_eq!([calls, uncompared_calls, findings], [151, 149, 0]);
+    finish(&mut trial);
+    assert!(trial.coverage().has_every_call() && trial.log().objection().is_some());
+    assert_eq!((trial.coverage().calls, trial.coverage().skipped_calls), (300, 0));
+}
+
+#[test]
 fn a_block_without_its_parent_state_is_compared_and_counts_as_skipped() {
     let mut chain = Chain::new(&[("a0".to_owned(), 50_000, vec![]), ("a1".to_owned(), 0, vec![])]);
     let mut trial = begin(&mut chain, "faulty/marrow-v2-mint");

@@ -223,6 +223,7 @@ fn piece(
     for (parent, block, postings) in blocks {
         trial.shadow(&parent, block, &postings);
     }
+    trial.keep_up_with(latest);
     if trial.log().coverage.complete { trial.shadow_some() } else { trial.convert_some(latest) }?;
     Ok(trial)
 }
