@@ -19,6 +19,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k134-long-lived-outcomes-weigh-nothing.md](budget/k134-long-lived-outcomes-weigh-nothing.md) | A long-lived call's outcome weighed nothing |
 | [k145-swept-passes-the-ceiling.md](budget/k145-swept-passes-the-ceiling.md) | `swept` rose by more than the ceiling (no bug) |
 | [k150-several-steps-that-cannot-be-staged.md](budget/k150-several-steps-that-cannot-be-staged.md) | A leader took more steps that cannot be staged than a returning validator could run |
+| [large-ledger-cannot-carry-its-traffic.md](budget/large-ledger-cannot-carry-its-traffic.md) | Beyond 4 GiB, `marrow-v4` carried 38% of the standard traffic, and its rehearsal passed |
 | [late-commits-after-a-restart.md](budget/late-commits-after-a-restart.md) | A restarted validator can commit nothing for 5 s, while it votes |
 | [lightened-step.md](budget/lightened-step.md) | A step that counts as staged can convert in its block (open) |
 | [long-absence.md](budget/long-absence.md) | A validator that was away for over 32 blocks replayed them over its budget |
@@ -39,6 +40,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [seeds-of-the-new-pace.md](budget/seeds-of-the-new-pace.md) | What new seeds found in the new pace |
 | [short-pause-in-fold.md](budget/short-pause-in-fold.md) | A short pause in a migration made later blocks overrun |
 | [short-replay-is-never-skipped.md](budget/short-replay-is-never-skipped.md) | With short blocks, a restored validator can miss its deadline |
+| [silent-validator-holds-sweep-unnamed.md](budget/silent-validator-holds-sweep-unnamed.md) | A dead validator held a staged sweep for ten blocks, and the status said that nobody did |
 | [slow-replay.md](budget/slow-replay.md) | A slow validator passes its budget in full blocks that it missed |
 | [slower-validator-overruns.md](budget/slower-validator-overruns.md) | A much slower validator overruns, and refuses clients in a migration (open) |
 | [step-that-cannot-be-staged.md](budget/step-that-cannot-be-staged.md) | A very expensive step that could not be staged passed the budget |
@@ -49,12 +51,15 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | File | Bug |
 |---|---|
 | [a-scheduled-call-that-stays-due.md](checks/a-scheduled-call-that-stays-due.md) | A scheduled call that forgot its date was repeated without end |
+| [absent-field-gained-a-value.md](checks/absent-field-gained-a-value.md) | An optional field gained a value, and passed every check |
 | [any-treasury.md](checks/any-treasury.md) | Any member could own the treasury of `marrow-jobs` (K86) |
 | [archive-check-misses-first-files.md](checks/archive-check-misses-first-files.md) | `archive check` passed without the oldest files |
+| [audit-counted-by-marrows-buckets.md](checks/audit-counted-by-marrows-buckets.md) | The audit passed destroyed money, and failed a sound upgrade |
 | [build-hash-follows-cargo-config.md](checks/build-hash-follows-cargo-config.md) | `runtime build` gave another hash under a folder with a Cargo profile |
 | [calibrate-assumes-its-budget.md](checks/calibrate-assumes-its-budget.md) | `calibrate` assumed a budget of two seconds |
 | [chaos-misses-last-step.md](checks/chaos-misses-last-step.md) | `chaos` could miss the last step on any machine |
 | [chaos-passes-missed-aim.md](checks/chaos-passes-missed-aim.md) | `chaos` passed a run whose faults missed their aim |
+| [chaos-return-beside-other-tests.md](checks/chaos-return-beside-other-tests.md) | A chaos test failed once, since a node was back after 7.9 s of its 6.7 |
 | [declared-refusal-lapses-upgrade.md](checks/declared-refusal-lapses-upgrade.md) | One failing call made `marrow-v4` lapse |
 | [diff-passes-damaged-state.md](checks/diff-passes-damaged-state.md) | `snapshot diff` passed a folder with a damaged record |
 | [digest-stores-password.md](checks/digest-stores-password.md) | A URL's password reached digests and messages |
@@ -62,6 +67,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [examples-hid-a-trap-in-the-cells.md](checks/examples-hid-a-trap-in-the-cells.md) | Examples hid a trap in the cells |
 | [fixed-sum-stays-wrong.md](checks/fixed-sum-stays-wrong.md) | A mended sum was enacted and ignored |
 | [fold-memory-near-its-limit.md](checks/fold-memory-near-its-limit.md) | A large account's fold took nearly all the memory that its test allows |
+| [fold-rows-paired-by-hold.md](checks/fold-rows-paired-by-hold.md) | A sound fold failed unless its entries' id was called `hold` |
 | [judge-passes-failed-run.md](checks/judge-passes-failed-run.md) | `load --judge` passed the record of a run that had failed |
 | [judge-passes-thinned-record.md](checks/judge-passes-thinned-record.md) | `load --judge` passed a record from which lines had been removed |
 | [judges-excuse-overruns.md](checks/judges-excuse-overruns.md) | `load` and `chaos` passed runs that broke the budget or shut payments out |
@@ -84,6 +90,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k98-job-never-ends.md](checks/k98-job-never-ends.md) | Nothing checked that a long job ends (K98) |
 | [k99-seen-once.md](checks/k99-seen-once.md) | Four faults of upgrades that were seen once (K99, K104, K117, K118) |
 | [known35-native-stack.md](checks/known35-native-stack.md) | Nothing proved that a module's calls fit the native stack |
+| [large-fold-half-compared.md](checks/large-fold-half-compared.md) | The trial passed a fold that dropped an entry of a large account, or changed its header (L53) |
 | [load-and-gifts.md](checks/load-and-gifts.md) | `load` took a conversion's gifts for wrong balances |
 | [load-behind-misses-parked.md](checks/load-behind-misses-parked.md) | `load` fell behind a migration with many parked items, and called waiting payments lost |
 | [load-blames-cancelled-roster.md](checks/load-blames-cancelled-roster.md) | `load` called an upgrade unauthorized after another change was cancelled |
@@ -105,6 +112,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [merged-records-pass-stuck-node.md](checks/merged-records-pass-stuck-node.md) | `load --judge` passed two records, though one of them failed alone |
 | [moved-field-lost-its-invariant.md](checks/moved-field-lost-its-invariant.md) | A moved field lost its invariant |
 | [named-node-on-rival-history-passes.md](checks/named-node-on-rival-history-passes.md) | A recovery and a successor passed, though a named node was on another history |
+| [new-registers-never-compared.md](checks/new-registers-never-compared.md) | Nothing compared a call or a query that reads a new register |
 | [rehearsal-waited-for-a-quorum.md](checks/rehearsal-waited-for-a-quorum.md) | A rehearsal on a chain's snapshot swept at a fraction of the pace |
 | [rehearse-counts-non-members.md](checks/rehearse-counts-non-members.md) | `rehearse` failed a right module if an account's owner was no member |
 | [rehearse-fails-after-key-rotation.md](checks/rehearse-fails-after-key-rotation.md) | `rehearse` failed after a member had rotated its key |
@@ -118,7 +126,10 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [rehearse-reports-false-damage.md](checks/rehearse-reports-false-damage.md) | `rehearse` reported damage on an intact small ledger |
 | [rehearse-skips-held-calls.md](checks/rehearse-skips-held-calls.md) | `rehearse` compared no held call |
 | [rehearse-skips-large-accounts.md](checks/rehearse-skips-large-accounts.md) | `rehearse` passed without comparing the calls on a fold's large accounts |
+| [scheduled-calls-not-compared.md](checks/scheduled-calls-not-compared.md) | A rehearsal ran scheduled calls, and compared none |
+| [scratch-page-made-for-each-call.md](checks/scratch-page-made-for-each-call.md) | `verify` made a page again for each scheduled call |
 | [seeds-that-did-not-replay.md](checks/seeds-that-did-not-replay.md) | A seed could take one of several courses |
+| [shadow-run-skipped-blocks.md](checks/shadow-run-skipped-blocks.md) | Validators skipped most blocks of the shadow run, and a wrong rule went live with "Go" (L52) |
 | [soak-ends-early.md](checks/soak-ends-early.md) | `chaos --soak` passed a migration far shorter than asked |
 | [status-passes-gutted-archive.md](checks/status-passes-gutted-archive.md) | `snapshot status` passed an archive that had lost its blocks |
 | [ten-thousand-seeds.md](checks/ten-thousand-seeds.md) | Eight of 10,000 new seeds fail (open) |
@@ -144,6 +155,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [abandoned-comparison.md](clients/abandoned-comparison.md) | A restore left an abandoned branch's comparison of owners |
 | [advice-for-a-future-moment.md](clients/advice-for-a-future-moment.md) | A balance for today gave advice that fits only a statement |
 | [again-after-any-number.md](clients/again-after-any-number.md) | `--again-after` with a wrong number ran a call each time |
+| [another-id-passed-for-the-rest-of-a-file.md](clients/another-id-passed-for-the-rest-of-a-file.md) | Another payment id passed for the rest of a file |
 | [array-429-after-taken.md](clients/array-429-after-taken.md) | An array got 429 after its payment was taken |
 | [balancers.md](clients/balancers.md) | Requests that belong together went to different nodes behind a balancer |
 | [balances-file-is-world-readable.md](clients/balances-file-is-world-readable.md) | Every local user could read the file of balances |
@@ -163,6 +175,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [feed-skips-on-successor.md](clients/feed-skips-on-successor.md) | The feed skipped a successor chain's first blocks |
 | [feed-skips-payment-by-alias.md](clients/feed-skips-payment-by-alias.md) | A filtered feed skipped a payment that named a converting account |
 | [feed-two-losses.md](clients/feed-two-losses.md) | After two accepted losses, the feed named the wrong height |
+| [files-paid-otherwise-than-meant.md](clients/files-paid-otherwise-than-meant.md) | Files were paid otherwise than they were meant |
+| [finished-file-paid-its-start-again.md](clients/finished-file-paid-its-start-again.md) | A finished file paid its start again, and an answered repeat ran |
 | [forked-client-crosses-answers.md](clients/forked-client-crosses-answers.md) | A Python client that was used after a fork took another payment's outcome |
 | [forked-client-misses-own-write.md](clients/forked-client-misses-own-write.md) | A Python client that forked processes shared did not read its own writes |
 | [former-chain-answers-nobody.md](clients/former-chain-answers-nobody.md) | A chain that has been replaced gives no statements, feed or outcomes (open) |
@@ -216,6 +230,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [openapi-empty-objects.md](clients/openapi-empty-objects.md) | The OpenAPI document gave a query no fields |
 | [other-certificate-says-expired.md](clients/other-certificate-says-expired.md) | With another member's certificate, both clients called a successful payment expired |
 | [own-nonce-on-successor.md](clients/own-nonce-on-successor.md) | A repeat with the bank's own nonce paid again on a successor chain |
+| [payee-tested-guesses-after-a-loss.md](clients/payee-tested-guesses-after-a-loss.md) | After a loss, a payee could test guesses of a file's other rows |
 | [pending-on-a-node-that-never-took-it.md](clients/pending-on-a-node-that-never-took-it.md) | A node said `pending` of a call that it never took |
 | [python-feed-stuck-on-a-failed-call.md](clients/python-feed-stuck-on-a-failed-call.md) | One failed call that is not JSON stopped every Python feed |
 | [python-gives-up-behind-a-balancer.md](clients/python-gives-up-behind-a-balancer.md) | Behind a balancer, one node's 410 ended the mirror |
@@ -256,6 +271,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [unparsed-answer-names-no-chain.md](clients/unparsed-answer-names-no-chain.md) | The refusal of an unparsed request named no chain |
 | [unprinted-nonce-pays-twice.md](clients/unprinted-nonce-pays-twice.md) | `tx send` sent a payment whose nonce it could not print |
 | [update-takes-members-history.md](clients/update-takes-members-history.md) | Updating from 0.7.0 took members' history away |
+| [verdicts-that-the-record-did-not-give.md](clients/verdicts-that-the-record-did-not-give.md) | Clients gave verdicts on payment ids that the record did not give |
 | [what-a-member-could-learn.md](clients/what-a-member-could-learn.md) | Errors and a cursor told a member of another's business |
 
 ## Clocks
@@ -358,6 +374,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [pace-says-done-and-pending-upgrade-lifts-it.md](governance/pace-says-done-and-pending-upgrade-lifts-it.md) | A repeated `upgrade pace` signed nothing, and a pending upgrade lifted the ceiling |
 | [protocol-approval-after-rollback.md](governance/protocol-approval-after-rollback.md) | One approval stopped a validator that had just gone back to 0.4.0 |
 | [provisional-pot.md](governance/provisional-pot.md) | A provisional upgrade with a new pot passed its motion and could not be uploaded |
+| [quiet-chain-takes-any-capacity.md](governance/quiet-chain-takes-any-capacity.md) | On a quiet chain, every validator is ready for any capacity (open) |
 | [relative-height-never-joins.md](governance/relative-height-never-joins.md) | Operators who each gave `--height +N` never joined one motion |
 | [remove-members-typo.md](governance/remove-members-typo.md) | Removing a key that was no member exited with 0 |
 | [repair-lifts-newer-ceiling.md](governance/repair-lifts-newer-ceiling.md) | A repair's older ceiling replaced a newer one (K93) |
@@ -367,6 +384,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [same-propose-splits-on-ceiling.md](governance/same-propose-splits-on-ceiling.md) | The same `upgrade propose` by every operator approved two motions |
 | [short-notice-in-migration.md](governance/short-notice-in-migration.md) | Changes of roster and protocol got a repair's short notice |
 | [slow-clock-believes-lagging-node.md](governance/slow-clock-believes-lagging-node.md) | A governance command believed a lagging node, and a liar could lower `+N` |
+| [smallest-blocks.md](governance/smallest-blocks.md) | The least size of a block holds neither every call nor through every motion (open) |
 | [stale-cancel.md](governance/stale-cancel.md) | A late operator's cancellation spoiled the next one |
 | [stale-removal-blocks-removal.md](governance/stale-removal-blocks-removal.md) | An outdated removal kept a member from being removed |
 | [the-way-back-closed-without-a-word.md](governance/the-way-back-closed-without-a-word.md) | Three wrong answers around the way back |
@@ -422,6 +440,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 |---|---|
 | [bad-withdrawn-list-stops-validators.md](operations/bad-withdrawn-list-stops-validators.md) | A flawed list of withdrawn certificates kept validators from starting |
 | [busy-peer-denies-its-blocks.md](operations/busy-peer-denies-its-blocks.md) | A busy peer's refusal counted as its word that it had run no later block |
+| [container-misses-its-tasks-limit.md](operations/container-misses-its-tasks-limit.md) | A container did not see a memory limit on its parent group |
 | [damaged-home-stops-deploy.md](operations/damaged-home-stops-deploy.md) | One damaged home stopped `deploy up --genesis` for its whole machine |
 | [dashboard-misleads.md](operations/dashboard-misleads.md) | The dashboard and `upgrade ready` gave false times and wrong advice |
 | [dashboard-wrong-answers.md](operations/dashboard-wrong-answers.md) | Seven wrong answers of the dashboard |
@@ -511,6 +530,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [burst-on-parked-item-shuts-out-others.md](pool/burst-on-parked-item-shuts-out-others.md) | A burst of calls on a parked account made a node refuse everybody |
 | [calls-on-failing-item-shut-out-others.md](pool/calls-on-failing-item-shut-out-others.md) | Calls on an item that fails to convert made a node refuse everybody |
 | [early-resend-expires-others.md](pool/early-resend-expires-others.md) | A resend that ran early made other accepted payments expire |
+| [failed-calls-outgrow-memory.md](pool/failed-calls-outgrow-memory.md) | One member's failed calls took every validator past 5 GiB |
 | [first-traffic-is-queued.md](pool/first-traffic-is-queued.md) | The first leader under new traffic queued payments |
 | [fold-runs-waiting-calls-out-of-order.md](pool/fold-runs-waiting-calls-out-of-order.md) | With over 64 large accounts awaited, calls ran out of order |
 | [follower-array-out-of-order.md](pool/follower-array-out-of-order.md) | A follower ran a large array out of order |
@@ -531,7 +551,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [one-member-flood.md](pool/one-member-flood.md) | One member's flood shut out the other busy members |
 | [outage-in-fold.md](pool/outage-in-fold.md) | After an outage, a quarter of the payments never got in |
 | [outage-line.md](pool/outage-line.md) | After an outage, a node could not see what it kept out |
+| [price-of-a-fold.md](pool/price-of-a-fold.md) | A payment in a fold pays to move its accounts' entries (open) |
 | [queued-counted-as-accepted.md](pool/queued-counted-as-accepted.md) | The pool's totals counted some queued calls as accepted |
+| [reservations-ignore-coming-blocks.md](pool/reservations-ignore-coming-blocks.md) | A 202 is given against the present block, whatever the coming ones will hold (open) |
 | [several-flooders.md](pool/several-flooders.md) | Several floods kept the other members' payments out |
 | [sleepers-overbook.md](pool/sleepers-overbook.md) | Calls on a converting account were accepted without a bound |
 | [sudden-overload-expires-accepted.md](pool/sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
@@ -664,6 +686,24 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [word-passes-to-restored-backup.md](restarts/word-passes-to-restored-backup.md) | A true word passed to a backup that was restored later |
 | [word-waits-for-a-stopped-home.md](restarts/word-waits-for-a-stopped-home.md) | A word waited for a stopped home while it became untrue |
 
+## Runbook
+
+| File | Bug |
+|---|---|
+| [approvals-sent-once.md](runbook/approvals-sent-once.md) | `upgrade run` sent each approval once |
+| [audit-snapshot-missing-in-silence.md](runbook/audit-snapshot-missing-in-silence.md) | A snapshot for an audit was missing in silence (L47) |
+| [backup-deleted-before-its-successor.md](runbook/backup-deleted-before-its-successor.md) | `upgrade run` deleted what it could not replace |
+| [cancel-guesses-the-change.md](runbook/cancel-guesses-the-change.md) | A bare `upgrade cancel` withdrew another change |
+| [left-open.md](runbook/left-open.md) | Three rows that stay open (L48, L57, L58) |
+| [older-command-blames-the-node.md](runbook/older-command-blames-the-node.md) | An older command blamed the node |
+| [passed-after-a-no-go.md](runbook/passed-after-a-no-go.md) | `upgrade run` said `PASSED` after a no-go (L61) |
+| [raise-changes-a-decided-upgrade.md](runbook/raise-changes-a-decided-upgrade.md) | A raise changed the rules of an upgrade that was decided (B7) |
+| [raise-waits-for-ever-or-stops-payments.md](runbook/raise-waits-for-ever-or-stops-payments.md) | The raise waited for ever, or stopped payments unasked (L10, L24) |
+| [rollback-fails-its-audit.md](runbook/rollback-fails-its-audit.md) | A rollback failed its audit |
+| [rollback-is-forgotten.md](runbook/rollback-is-forgotten.md) | `upgrade run` forgot a rollback, and enacted the module again |
+| [steps-outlive-their-inputs.md](runbook/steps-outlive-their-inputs.md) | `upgrade run` kept steps whose inputs had changed |
+| [time-ignores-pending-block-time.md](runbook/time-ignores-pending-block-time.md) | `upgrade run --at` ignored a pending block time |
+
 ## Storage
 
 | File | Bug |
@@ -683,6 +723,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [archived-feed-times-out.md](storage/archived-feed-times-out.md) | A quiet stretch of the archived feed could not be read |
 | [audit-archive-tears-history-archive.md](storage/audit-archive-tears-history-archive.md) | A new history archive began with an old migration and a lasting gap |
 | [bad-sector-halts-for-good.md](storage/bad-sector-halts-for-good.md) | One unreadable sector halted a validator for good |
+| [cannot-stage-reports-ready.md](storage/cannot-stage-reports-ready.md) | Validators that could not stage reported ready, and all halted at H |
 | [cells-lost-before-checkpoint.md](storage/cells-lost-before-checkpoint.md) | A killed node with an index could not open its state |
 | [cut-in-short-cut-erases-history.md](storage/cut-in-short-cut-erases-history.md) | Losing the links during the short cut erased a validator's history |
 | [damaged-block-gaps-archive.md](storage/damaged-block-gaps-archive.md) | A flipped bit left a gap in the archive |
@@ -702,6 +743,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [later-gap-fails-earlier-audit.md](storage/later-gap-fails-earlier-audit.md) | A later gap made the audit of a sound upgrade fail |
 | [loss-takes-kept-blocks-out-of-archive.md](storage/loss-takes-kept-blocks-out-of-archive.md) | Kept blocks left the archive with abandoned ones |
 | [lost-chain-file-is-never-rewritten.md](storage/lost-chain-file-is-never-rewritten.md) | A lost chain file made a whole archive unrestorable |
+| [new-index-fills-ready-disks.md](storage/new-index-fills-ready-disks.md) | Disks that passed every check filled in a migration |
 | [nightly-backup-outgrows-disk.md](storage/nightly-backup-outgrows-disk.md) | Incremental backups grew until they could not be restored |
 | [old-backup-tears-archive.md](storage/old-backup-tears-archive.md) | Restoring a backup from before the archive made its check fail for good |
 | [old-history-damage-wipes-node.md](storage/old-history-damage-wipes-node.md) | Damage to old blocks erased the whole node, or halted it for good |
@@ -717,6 +759,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [restore-lists-per-height.md](storage/restore-lists-per-height.md) | A restore of a damaged follower listed its archive once for every height |
 | [resumed-save-keeps-damage.md](storage/resumed-save-keeps-damage.md) | A resumed `snapshot save` kept damaged pages |
 | [roster-change-keeps-archive-gap-open.md](storage/roster-change-keeps-archive-gap-open.md) | After a change of validators, a gap in the archive stayed though a peer had its blocks |
+| [rotten-staged-bit-halts-again.md](storage/rotten-staged-bit-halts-again.md) | One flipped bit in a staged file halted a validator at every start |
 | [smaller-roster-damage-never-heals.md](storage/smaller-roster-damage-never-heals.md) | A damaged validator never healed once the roster was smaller than the founders' quorum |
 | [snapshot-without-its-bodies-passes.md](storage/snapshot-without-its-bodies-passes.md) | A snapshot passed its check without its file of bodies |
 | [staged-damage.md](storage/staged-damage.md) | Touching staged files just before a block overran the budget |
@@ -730,3 +773,15 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [archive-behind-changed-link.md](storage/archive-behind-changed-link.md) | Behind a changed link, the archive was written to the old disk |
 | [last-blocks-stay-out-of-archive.md](storage/last-blocks-stay-out-of-archive.md) | A stopped chain's last blocks never reached the history archive |
 | [unused-pages-taken-back.md](storage/unused-pages-taken-back.md) | A commit took back pages that were damaged while no commit used them |
+
+## Sweep
+
+| File | Bug |
+|---|---|
+| [b1-chunk-depends-on-moves.md](sweep/b1-chunk-depends-on-moves.md) | A chunk's validity depended on the moves that reached it |
+| [b2-one-item-a-block.md](sweep/b2-one-item-a-block.md) | At the least block weight, some sweeps took one item a block |
+| [b3-pause-drops-staged-work.md](sweep/b3-pause-drops-staged-work.md) | A pause or a new block time threw all staged work away |
+| [b4-reported-work-taken-back.md](sweep/b4-reported-work-taken-back.md) | A call could take back staged work that a validator had reported |
+| [huge-block-weight-kills-every-validator.md](sweep/huge-block-weight-kills-every-validator.md) | A huge block weight stopped the chain for good |
+| [l65-saved-items-after-restart.md](sweep/l65-saved-items-after-restart.md) | `saved_items` was lower after a restart (no bug found) |
+| [staged-sweep-fills-followers-disk.md](sweep/staged-sweep-fills-followers-disk.md) | One block rewrote a whole ledger, and filled a follower's disk |

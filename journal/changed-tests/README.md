@@ -55,3 +55,9 @@ Each change to an existing test or judge, with its reason and a second reader's 
 | [changed-tests-for-cheap-calls-and-budget.md](changed-tests-for-cheap-calls-and-budget.md) | A second reading of the tests that changed with cheap calls, the budget and reservations |
 | [changed-tests-for-convert-once-and-peak.md](changed-tests-for-convert-once-and-peak.md) | A second reading of the tests that changed with converting once, honest weights and envelopes |
 | [for-0.9.0.md](for-0.9.0.md) | Tests that changed in the last work on 0.9.0, and a reading of its riskiest changes |
+| [for-0.10.0-disk.md](for-0.10.0-disk.md) | Tests that changed with the fixes for full disks and damaged staged work |
+| [for-0.10.0-paying.md](for-0.10.0-paying.md) | Changed tests: paying |
+| [for-0.10.0-runbook.md](for-0.10.0-runbook.md) | Tests that the fixes of the runbook changed |
+| [for-0.10.0-sweep.md](for-0.10.0-sweep.md) | Changed tests for 0.10.0: the sweep and the bounds |
+| [for-0.10.0-verdicts.md](for-0.10.0-verdicts.md) | Changes to existing tests: verdicts |
+| [for-0.10.0-weights.md](for-0.10.0-weights.md) | Tests that changed with protocol 7 and its weights |

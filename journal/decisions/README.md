@@ -131,3 +131,8 @@ Every decision, roughly in order of time. A later one can replace an earlier one
 | [cost-of-the-door.md](cost-of-the-door.md) | What a call costs before its block |
 | [comparing-in-batches.md](comparing-in-batches.md) | Compare records in batches, on a module that counts only a bound of its gas |
 | [one-read.md](one-read.md) | The reference follows the sweep, and recounts only what calls have changed |
+| [bound-on-rewritten-bytes.md](bound-on-rewritten-bytes.md) | How much one block may rewrite |
+| [every-call-is-compared.md](every-call-is-compared.md) | A ready validator has compared every call |
+| [keeping-payment-records.md](keeping-payment-records.md) | For how long a payment id's record is kept |
+| [room-and-leases.md](room-and-leases.md) | What room a migration needs, and who gives way |
+| [weight-beyond-the-cache.md](weight-beyond-the-cache.md) | What a call weighs on a ledger beyond the page cache |
