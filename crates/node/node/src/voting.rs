@@ -38,6 +38,9 @@ struct InTerm {
     /// The view in which this process began to sign. No earlier process has voted in a later one.
     first_signed: Option<u64>,
     has_outlived_earlier_votes: bool,
+    /// Whether this validator has a steady clock, and the peers that say that they have none. Those vote for no block.
+    knows_time: bool,
+    without_time: BTreeSet<PublicKey>,
 }
 
 impl Voting {
@@ -71,11 +74,27 @@ impl Voting {
         term.view = term.view.max(view);
     }
 
-    pub fn reported(&self, status: Status) {
+    pub fn reported(&self, mut status: Status) {
         let mut term = self.term.lock();
+        status.voters.retain(|peer| !term.without_time.contains(peer));
         term.view = term.view.max(status.view);
         term.first_signed = term.first_signed.or(status.signing.then_some(status.view));
         term.status = Some(status);
+    }
+
+    /// Notes that this validator has a steady clock, which it then keeps.
+    pub fn took_time(&self) {
+        self.term.lock().knows_time = true;
+    }
+
+    /// Notes whether the clock that a peer shows is a steady one.
+    pub fn heard_clock(&self, peer: PublicKey, is_steady: bool) {
+        let without_time = &mut self.term.lock().without_time;
+        if is_steady {
+            without_time.remove(&peer);
+        } else {
+            without_time.insert(peer);
+        }
     }
 
     /// Notes that the node has applied this block.
@@ -162,9 +181,15 @@ impl Voting {
         self.term.lock().status.iter_mut().for_each(|status| status.voters.clear());
     }
 
-    /// Whether the others can count on this validator.
-    pub fn is_dependable(&self) -> bool {
+    /// Whether a quorum has confirmed its mark, so that only the time may keep it from voting.
+    pub fn has_rejoined(&self) -> bool {
         self.read(|status| status.dependable)
+    }
+
+    /// Whether it votes, or would if the chain stalled. Every report that counts on this validator rests on this.
+    pub fn is_dependable(&self) -> bool {
+        let knows_time = self.term.lock().knows_time;
+        knows_time && self.has_rejoined()
     }
 
     /// Whether its votes help to finalize blocks. A node that is cut off or has fallen behind still signs,
@@ -173,6 +198,7 @@ impl Voting {
         let (status, now) = (self.life.status(), self.env.host.elapsed());
         let has_effect = matches!(status.phase(now, None), Phase::Serving | Phase::Disputed)
             && status.keeps_up(now)
+            && self.is_dependable()
             && self.peers() + 1 >= quorum(self.life.validators());
         self.read(|status| status.signing)
             && status.halt().is_none()

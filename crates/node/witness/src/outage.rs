@@ -4,7 +4,10 @@ use crate::commands::{PATIENCE, POLL, Premises};
 use anyhow::{Context, Result, bail, ensure};
 use humantime::format_duration;
 use std::time::Duration;
-use stepwise_types::{api::TimeGuess, faults};
+use stepwise_types::{
+    api::{TimeDoubt, TimeGuess},
+    faults, quorum,
+};
 
 /// How long a node that has just started may take to hear the others' clocks.
 const HEARING: Duration = Duration::from_secs(5);
@@ -14,8 +17,11 @@ const BY_ANOTHER_CLOCK: &str = "Check that against a clock that did not reboot";
 /// Has the operator confirm the node's wall clock, by the length of the outage that follows from it. They may have
 /// `said` that already. Nobody need confirm a brief outage, which the node takes once a quorum's clocks agree.
 pub async fn confirm_outage(home: &impl Premises, said: Option<Duration>) -> Result<()> {
+    let start = home.elapsed();
+    // The outage goes on while the command waits.
+    let said_now = || said.map(|said| said.saturating_add(home.elapsed() - start));
     let is_plain = |guess: &TimeGuess| guess.is_evident() || guess.is_brief() && guess.disagreeing == 0;
-    let is_heard = |guess: &TimeGuess| guess.is_shared() || said.is_none() && is_plain(guess);
+    let is_heard = |guess: &TimeGuess| guess.doubt(said_now()).is_none() || said.is_none() && is_plain(guess);
     let Some(guess) = await_guess(home, is_heard).await?.filter(|guess| guess.last_block_ms > 0) else {
         return Ok(());
     };
@@ -25,36 +31,55 @@ pub async fn confirm_outage(home: &impl Premises, said: Option<Duration>) -> Res
     )?;
     let by_clock = format!("by this machine's clock, the chain has stood for {}", format_duration(outage));
     let is_confirmed = match said {
-        Some(said) => Some(said.abs_diff(outage) <= TimeGuess::LEEWAY),
+        Some(_) => Some(true),
         None => {
             home.ask_operator(&format!("The time is lost, and {by_clock}. {BY_ANOTHER_CLOCK}. Is it right?"))?
         }
     };
-    ensure!(
-        is_confirmed != Some(false),
-        "{by_clock}, which you do not confirm. Correct the clock, and vouch again"
-    );
-    if is_plain(&guess) && (is_confirmed.is_none() || !guess.is_shared()) {
-        return Ok(());
-    }
-    ensure!(
-        guess.is_shared(),
-        "{by_clock}, but only {} of the validators' clocks say so, and {} must. {} say otherwise. Correct the wrong \
-         ones, or start more validators, and vouch again",
-        guess.agreeing,
-        faults(guess.validators) + 1,
-        guess.disagreeing
-    );
-    if is_confirmed.is_none() {
-        bail!("{by_clock}. {BY_ANOTHER_CLOCK}, and vouch again with the outage's length as --outage");
+    let doubt = if is_confirmed == Some(false) { Some(TimeDoubt::Denied) } else { guess.doubt(said_now()) };
+    match doubt {
+        None | Some(TimeDoubt::Alone | TimeDoubt::Unheard)
+            if is_plain(&guess) && (doubt.is_some() || is_confirmed.is_none()) =>
+        {
+            return Ok(());
+        }
+        Some(doubt) => bail!("{by_clock}, {}", explain(doubt, &guess)),
+        None if is_confirmed.is_none() => {
+            bail!("{by_clock}. {BY_ANOTHER_CLOCK}, and vouch again with the outage's length as --outage")
+        }
+        None => {}
     }
     // The question may have stood for long, and the clock may have been set meanwhile.
     let Some(now) = home.time_guess().await? else { return Ok(()) };
     ensure!(
-        now.is_shared() && u128::from(now.time_ms.abs_diff(guess.time_ms)) <= TimeGuess::LEEWAY.as_millis(),
+        now.doubt(said_now()).is_none()
+            && u128::from(now.time_ms.abs_diff(guess.time_ms)) <= TimeGuess::LEEWAY.as_millis(),
         "the clocks have moved since you were asked: vouch again"
     );
     home.accept_time(now.time_ms)
+}
+
+fn explain(doubt: TimeDoubt, guess: &TimeGuess) -> String {
+    let TimeGuess { agreeing, disagreeing, validators, .. } = *guess;
+    match doubt {
+        TimeDoubt::Denied => "which you do not confirm. Correct the clock, and vouch again".to_owned(),
+        TimeDoubt::Alone => format!(
+            "but only {agreeing} of the validators' clocks say so, and {} must. {disagreeing} say otherwise. Correct \
+             the wrong ones, or start more validators, and vouch again",
+            faults(validators) + 1
+        ),
+        TimeDoubt::Unheard => format!(
+            "but only {} validators show their clocks, and {} must. Start more of them, and vouch again",
+            agreeing + disagreeing,
+            quorum(validators)
+        ),
+        TimeDoubt::Rival(time_ms) => format!(
+            "but another validator's clock is {} {}, and your word does not rule that one out. Correct the wrong \
+             clocks, and vouch again. If this one is right, you can instead give --outage to the second",
+            format_duration(Duration::from_secs(time_ms.abs_diff(guess.time_ms) / 1000)),
+            if time_ms < guess.time_ms { "behind it" } else { "ahead of it" }
+        ),
+    }
 }
 
 /// The node's guess, once it `is_heard` or the others have had time to show their clocks. It fails if the node cannot say.

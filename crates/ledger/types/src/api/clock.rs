@@ -18,8 +18,25 @@ pub struct TimeGuess {
     pub is_backed: bool,
     /// The validators whose clocks show another time.
     pub disagreeing: usize,
+    /// The latest of those that are earlier, in Unix milliseconds.
+    pub next_earlier_ms: Option<u64>,
+    /// The earliest of those that are later.
+    pub next_later_ms: Option<u64>,
     /// All validators.
     pub validators: usize,
+}
+
+/// Why an operator's word on the length of an outage gives a validator no time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TimeDoubt {
+    /// The word contradicts its clock.
+    Denied,
+    /// No more than f clocks agree with it.
+    Alone,
+    /// Fewer than a quorum of clocks are heard, so all of them may be wrong.
+    Unheard,
+    /// The word may as well mean another validator's clock, which shows this time.
+    Rival(u64),
 }
 
 impl TimeGuess {
@@ -28,6 +45,10 @@ impl TimeGuess {
 
     /// A right clock may be so far behind the last timestamp.
     const SKEW_MS: u64 = 5000;
+
+    /// A figure that is so near to one clock, and further than `APART_MS` from another, tells the two apart.
+    const EXACT_MS: u64 = 10_000;
+    const APART_MS: u64 = 30_000;
 
     /// How long the chain has stood by this clock, unless that is behind the last block.
     pub fn outage(&self) -> Option<Duration> {
@@ -45,8 +66,37 @@ impl TimeGuess {
         self.agreeing >= quorum(self.validators) && (self.is_brief() || self.is_backed)
     }
 
-    /// Whether more validators agree with it than may be faulty.
-    pub fn is_shared(&self) -> bool {
-        self.agreeing > faults(self.validators)
+    /// What speaks against taking it on the word of an operator, who has `said` how long the outage lasted, or has only
+    /// found this clock's figure about right.
+    ///
+    /// Unless a quorum's clocks are wrong, any quorum has a right one, which a true word fits. So a clock that no quorum
+    /// shares counts only if a quorum is heard, and the word fits none that disagrees.
+    pub fn doubt(&self, said: Option<Duration>) -> Option<TimeDoubt> {
+        let said_ms = said.map(|it| self.last_block_ms.saturating_add(millis(it)));
+        let gap = |clock: u64| clock.abs_diff(said_ms.unwrap_or(self.time_ms));
+        let fits = |clock| gap(clock) <= millis(Self::LEEWAY);
+        let picks = |one, other| said.is_some() && gap(one) <= Self::EXACT_MS && gap(other) > Self::APART_MS;
+        let has_quorum = self.agreeing >= quorum(self.validators);
+        let is_rival = |&other: &u64| match has_quorum {
+            true => picks(other, self.time_ms),
+            false => fits(other) && !picks(self.time_ms, other),
+        };
+        if !fits(self.time_ms) {
+            Some(TimeDoubt::Denied)
+        } else if self.agreeing <= faults(self.validators) {
+            Some(TimeDoubt::Alone)
+        } else if self.agreeing + self.disagreeing < quorum(self.validators) {
+            Some(TimeDoubt::Unheard)
+        } else {
+            [self.next_earlier_ms, self.next_later_ms]
+                .into_iter()
+                .flatten()
+                .find(is_rival)
+                .map(TimeDoubt::Rival)
+        }
     }
+}
+
+fn millis(time: Duration) -> u64 {
+    time.as_millis().try_into().unwrap_or(u64::MAX)
 }

@@ -103,7 +103,7 @@ impl Clock {
     /// Whether the validator could vote, and so has heard from all who might have told it the time.
     fn is_left_to_guess(&self) -> bool {
         self.has_asked_witness.load(Relaxed)
-            && self.voting.is_dependable()
+            && self.voting.has_rejoined()
             && self.life.status().is_caught_up()
     }
 
@@ -203,6 +203,7 @@ impl Clock {
     }
 
     pub fn hear(&self, peer: PublicKey, time_ms: u64, is_steady: bool) {
+        self.voting.heard_clock(peer, is_steady);
         self.clocks.lock().hear(peer, Shown { clock: self.seen_now(time_ms), is_steady });
     }
 
@@ -214,7 +215,8 @@ impl Clock {
     ///
     /// A wrong stamp normally costs its leader the view. But those who have voted to finalize the block cannot
     /// give the view up, so if they are needed, the chain can only go on through it. Then it is accepted, once
-    /// one view has outlasted every timeout, or more views have failed than there can be faulty leaders.
+    /// one view has outlasted every timeout, or more views have failed than there can be faulty leaders. A validator that
+    /// does not know the time cannot tell how wrong a stamp is, and accepts none.
     pub async fn await_stamp(&self, header: &Header, parent_ms: u64) {
         let (start, first_view) = (self.env.host.elapsed(), self.voting.view());
         let (mut view, mut entered) = (first_view, start);
@@ -231,7 +233,10 @@ impl Clock {
             let is_open = height < header.height;
             let since =
                 if view - first_view > faults(self.life.validators()) as u64 + 1 { start } else { entered };
-            if is_open && self.longest_view().is_some_and(|longest| now - since > longest) {
+            if is_open
+                && self.steady().is_some()
+                && self.longest_view().is_some_and(|longest| now - since > longest)
+            {
                 tracing::warn!(
                     height = header.height,
                     "accepted a wrong stamp, since the chain waits for it"
@@ -255,6 +260,7 @@ impl Clock {
                 && kept.replace(offset_ms) != Some(offset_ms)
             {
                 memory.keep(offset_ms);
+                self.voting.took_time();
             }
             let (own, peers) = (self.own(), link.peers());
             let (Anchor { time_ms, seen: now }, period) = (own.clock, self.clocks.lock().period());

@@ -118,7 +118,16 @@ impl Clocks {
     /// evident. `last_block_ms` is given once nobody else can tell it the time.
     pub fn time_to_take(&self, wall: Anchor, last_block_ms: Option<u64>) -> Option<u64> {
         let is_evident = last_block_ms.is_some_and(|last_ms| self.guess(wall, last_ms).is_evident());
-        self.time_of_peers(wall).or(is_evident.then_some(wall.time_ms))
+        self.time_of_peers(wall).or((is_evident || self.is_among_peers(wall)).then_some(wall.time_ms))
+    }
+
+    /// Whether more than f peers' steady clocks are no later than the `wall` clock, and as many no earlier. A right one
+    /// is then on either side of it, however far the others have drifted apart.
+    fn is_among_peers(&self, wall: Anchor) -> bool {
+        let (times, slack_ms) = (self.steady_times(Shown { clock: wall, is_steady: false }), self.slack_ms());
+        let no_later = times.iter().filter(|time| **time <= wall.time_ms.saturating_add(slack_ms)).count();
+        let no_earlier = times.iter().filter(|time| time.saturating_add(slack_ms) >= wall.time_ms).count();
+        no_later.min(no_earlier) > faults(self.validators)
     }
 
     /// The time on which more than f peers' steady clocks agree, so that one of them is right. Between the closest such
@@ -135,12 +144,15 @@ impl Clocks {
     pub fn guess(&self, wall: Anchor, last_block_ms: u64) -> TimeGuess {
         let is_near = |peer: &Shown| peer.clock.at(wall.seen).abs_diff(wall.time_ms) <= self.slack_ms();
         let (near, far): (Vec<_>, Vec<_>) = self.fresh(wall.seen).partition(is_near);
+        let others = || far.iter().map(|peer| peer.clock.at(wall.seen));
         TimeGuess {
             time_ms: wall.time_ms,
             last_block_ms,
             agreeing: near.len() + 1,
             is_backed: near.iter().any(|peer| peer.is_steady),
             disagreeing: far.len(),
+            next_earlier_ms: others().filter(|time| *time < wall.time_ms).max(),
+            next_later_ms: others().filter(|time| *time > wall.time_ms).min(),
             validators: self.validators,
         }
     }

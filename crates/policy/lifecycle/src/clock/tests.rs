@@ -6,7 +6,7 @@ use super::{
 };
 use crate::Anchor;
 use std::time::Duration;
-use stepwise_types::{PublicKey, faults, quorum};
+use stepwise_types::{PublicKey, api::TimeDoubt, faults, quorum};
 
 const BLOCK_MS: u64 = 1000;
 const MINUTE: i64 = 60_000;
@@ -76,7 +76,8 @@ impl Network {
     fn vouch(&mut self, up: usize) {
         for index in 0..up {
             let guess = self.clocks(index, up).guess(self.wall(index), self.last.time_ms);
-            if guess.is_shared() && is_right(self.wall_errors[index]) {
+            let outage = Duration::from_millis(self.now - self.last.time_ms);
+            if self.steady[index].is_none() && guess.doubt(Some(outage)).is_none() {
                 self.start_clock(index, guess.time_ms);
             }
         }
@@ -239,4 +240,43 @@ fn one_slow_clock_and_one_silent_validator_hold_no_stamp_back_after_an_outage() 
     let mut network = Network::boot(&[-DAY, 0, 0, 0], DAY as u64);
     network.vouch(3);
     assert!(network.round(3).into_iter().all(is_right));
+}
+
+#[test]
+fn a_true_outage_gives_the_time_of_the_right_clocks_though_the_others_are_within_its_leeway() {
+    for error in [-4 * MINUTE, MINUTE, 4 * MINUTE] {
+        for errors in [&[error, error, 0, 0][..], &[error, error, error, 0, 0, 0, 0]] {
+            let mut network = Network::boot(errors, DAY as u64);
+            (1..=errors.len()).for_each(|up| network.vouch(up));
+            assert!(network.round(errors.len()).into_iter().all(is_right), "{errors:?}");
+        }
+    }
+}
+
+#[test]
+fn a_rough_word_takes_no_side_between_clocks_that_it_cannot_tell_apart() {
+    let network = Network::boot(&[4 * MINUTE, 4 * MINUTE, 0, 0], DAY as u64);
+    for said in [None, Some(Duration::from_millis((DAY + 3 * MINUTE) as u64))] {
+        for index in 0..4 {
+            let doubt = network.clocks(index, 4).guess(network.wall(index), network.last.time_ms).doubt(said);
+            assert!(matches!(doubt, Some(TimeDoubt::Rival(_))), "{index} {said:?}: {doubt:?}");
+        }
+    }
+}
+
+#[test]
+fn an_exact_word_confirms_no_quorum_of_clocks_against_the_one_that_it_matches() {
+    let mut network = Network::boot(&[MINUTE, MINUTE, MINUTE, 0], DAY as u64);
+    network.vouch(4);
+    assert!(network.steady.iter().all(Option::is_none));
+}
+
+#[test]
+fn a_wall_clock_counts_between_steady_clocks_that_have_drifted_apart_and_not_beside_them() {
+    for (error, has_time) in [(0, true), (MINUTE, false), (-MINUTE, false)] {
+        let mut network = Network::accepted(&[error, 8000, -8000, 0], 0);
+        network.steady[0] = None;
+        network.adjust(0, 4);
+        assert_eq!(network.steady[0].is_some(), has_time, "{error}");
+    }
 }

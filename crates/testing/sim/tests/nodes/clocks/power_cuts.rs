@@ -142,3 +142,48 @@ fn after_a_brief_outage_operators_vouch_one_by_one_with_no_word_on_the_time() {
         goes_on_with_right_stamps(cluster, last, &[0, 1, 2]).await;
     });
 }
+
+#[test]
+fn two_fast_clocks_of_four_set_no_time_against_the_true_outage() {
+    for outage_ms in [15_000, OUTAGE] {
+        simulate(50, async |cluster| {
+            let cut_ms = cluster.host().now_ms();
+            let last = lose_marks_and_clocks(cluster, outage_ms, [270_000, 270_000, 0, 0]).await;
+            cluster.start(3).await;
+            cluster.pass(3 * BLOCK_TIME).await;
+            let outage = || Some((cluster.host().now_ms() - cut_ms) as i64);
+            for index in [0, 1] {
+                let refusal = vouch(cluster, index, outage()).await.unwrap_err();
+                assert!(refusal.contains("does not rule that one out"), "{refusal}");
+            }
+            for index in [2, 3] {
+                vouch(cluster, index, outage()).await.unwrap();
+            }
+            vouch(cluster, 0, outage()).await.unwrap();
+            goes_on_with_right_stamps(cluster, last, &[0, 2, 3]).await;
+        });
+    }
+}
+
+#[test]
+fn two_fast_clocks_of_four_set_no_time_before_the_others_have_started() {
+    simulate(51, async |cluster| {
+        cut_power(cluster, OUTAGE, [270_000, 270_000, 0, 0]).await;
+        ALL.iter().for_each(|&index| cluster.lose_mark(index));
+        cluster.start_all(&[0, 1]).await;
+        let refusal = vouch(cluster, 0, Some(OUTAGE)).await.unwrap_err();
+        assert!(refusal.contains("only 2 validators show their clocks"), "{refusal}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: it took the wrong time")]
+fn known_issue_clocks_that_all_stood_still_through_an_outage_set_no_time() {
+    simulate(52, async |cluster| {
+        set_witnesses_old(cluster, ALL);
+        let last = cut_power(cluster, OUTAGE, [-OUTAGE; 4]).await;
+        cluster.start_all(ALL).await;
+        cluster.pass(20 * BLOCK_TIME).await;
+        assert!(height(cluster) <= last + 1 || is_right(cluster), "known issue: it took the wrong time");
+    });
+}
