@@ -27,6 +27,8 @@ pub enum Error {
         ours: Hash,
         /// The other history's, unless a recovery ends it below that height.
         theirs: Option<Hash>,
+        /// Whether the operators accepted the loss of the caller's block. Otherwise the chain has forked.
+        is_given_up: bool,
         /// The final header that shows it: that block's, its child's, or a recovery's last.
         evidence: Box<Header>,
     },

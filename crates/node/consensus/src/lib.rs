@@ -47,7 +47,7 @@ pub use protocol::{
 };
 pub use rebuild::SealedRun;
 pub use record::{Discard, check_word};
-pub use roll_call::Inquiry;
+pub use roll_call::{Absentee, Inquiry};
 pub use validator::{Network, Seat, StartingPoint};
 pub use voter::{Status, Voter, Votes};
 pub use wait::Wait;

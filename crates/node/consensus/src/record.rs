@@ -1,6 +1,7 @@
 //! Consensus storage in a home: each term's blocks and journal of votes, and one record for all terms.
 //!
-//! None of it proves that the home is the latest. Storage failures are panics here, as they are in the library.
+//! None of it proves that the home is the latest. A disk that fails is a panic here, as it is in the library. A record that
+//! is damaged is reported, so that the validator can stay out of consensus and still be heard.
 
 use crate::{
     certificates::Certificates,
@@ -8,9 +9,12 @@ use crate::{
 };
 use commonware_consensus::{Viewable, simplex::types::Artifact};
 use commonware_cryptography::certificate::Verifier;
-use commonware_runtime::{ReadOptions, Storage, Supervisor};
+use commonware_runtime::{Error as DiskError, ReadOptions, Storage, Supervisor};
 use commonware_storage::{
-    journal::segmented::variable::{Config, Journal},
+    journal::{
+        self,
+        segmented::variable::{Config, Journal},
+    },
     metadata::{self, Metadata},
 };
 use commonware_utils::sequence::U64;
@@ -43,10 +47,42 @@ pub fn journal_partition(prefix: &str) -> String {
     format!("{prefix}{JOURNAL}")
 }
 
+/// What was stored cannot be read back, although the disk works.
+#[derive(Debug)]
+pub struct Damage(pub String);
+
+impl From<DiskError> for Damage {
+    fn from(error: DiskError) -> Self {
+        use DiskError::{
+            BlobCorrupt, BlobInsufficientLength, InvalidChecksum, OffsetOverflow, PartitionCorrupt,
+        };
+        match error {
+            BlobCorrupt(..)
+            | BlobInsufficientLength
+            | InvalidChecksum
+            | OffsetOverflow
+            | PartitionCorrupt(_) => Self(error.to_string()),
+            _ => panic!("cannot use the vote record: {error}"),
+        }
+    }
+}
+
+impl From<journal::Error> for Damage {
+    fn from(error: journal::Error) -> Self {
+        if let journal::Error::Runtime(error) = error { error.into() } else { Self(error.to_string()) }
+    }
+}
+
+impl From<metadata::Error> for Damage {
+    fn from(error: metadata::Error) -> Self {
+        if let metadata::Error::Runtime(error) = error { error.into() } else { Self(error.to_string()) }
+    }
+}
+
 /// A context for the journal of the term whose partitions have this `prefix`.
-pub async fn for_votes(context: Context, prefix: &str) -> Context {
+pub async fn for_votes(context: Context, prefix: &str) -> Result<Context, Damage> {
     let (pack, journal) = (format!("{prefix}{PACKED}{JOURNAL}"), journal_partition(prefix));
-    context.with_pack(&pack, |name| name == journal).await.expect("cannot open the vote journal")
+    Ok(context.with_pack(&pack, |name| name == journal).await?)
 }
 
 /// The same for its blocks and certificates. They have a pack of their own, since they can be discarded alone.
@@ -73,8 +109,8 @@ pub async fn check_word(
     mark: Option<&Mark>,
 ) -> Result<(), Refusal> {
     let store = Store::new(host.context().expect("the host has storage").child("word"), chain_id, identity);
-    let record = store.open_as_left().await;
-    store.read(&record, &mut Certificates::new(0)).await.check_word(mark)
+    let recorded = store.read_as_left(&mut Certificates::new(0)).await;
+    recorded.map_err(|_| Refusal::Damaged)?.check_word(mark)
 }
 
 /// One validator's partitions.
@@ -133,14 +169,25 @@ impl Store {
         Ok(())
     }
 
-    async fn open_as_left(&self) -> Record {
+    /// Reads the record and the journal of the last term that the home entered.
+    pub async fn read_as_left(&self, seen: &mut Certificates) -> Result<Recorded, Damage> {
+        self.read(&self.open_as_left().await?, seen).await
+    }
+
+    /// Gives `seen` whatever can be read of the journal, if that is this term's.
+    pub async fn read_of_term(&self, term: u64, seen: &mut Certificates) {
+        if let Some(record) = self.open_as_left().await.ok().filter(|record| record.term() == term) {
+            drop(self.read(&record, seen).await);
+        }
+    }
+
+    async fn open_as_left(&self) -> Result<Record, Damage> {
         let _turn = self.turn.clone().lock_owned().await;
         let config = metadata::Config { partition: format!("{}{RECORD}", self.prefix), codec_config: () };
-        let views =
-            Metadata::init(self.context.child("record"), config).await.expect("cannot open the vote record");
+        let views = Metadata::init(self.context.child("record"), config).await?;
         let stored_joins = self.open_joins().await.expect("cannot open the join numbers");
         let joins = stored_joins.get(&JOIN_NUMBERS).and_then(|bytes| borsh::from_slice(bytes).ok());
-        Record { views, stored_joins, joins: joins.unwrap_or_default(), _turn }
+        Ok(Record { views, stored_joins, joins: joins.unwrap_or_default(), _turn })
     }
 
     /// Damaged join numbers count as none, as on an empty disk. The mark and the peers have them too.
@@ -151,7 +198,7 @@ impl Store {
             Metadata::init(self.context.child("joins"), config)
         };
         match open().await {
-            Err(metadata::Error::Runtime(damage @ commonware_runtime::Error::BlobCorrupt(..))) => {
+            Err(metadata::Error::Runtime(damage @ DiskError::BlobCorrupt(..))) => {
                 tracing::warn!(%damage, "discarding the stored join numbers");
                 self.context.remove(&partition, None).await?;
                 open().await
@@ -163,7 +210,12 @@ impl Store {
     /// Opens the record for a term. One of an earlier term shows that this home has cast no vote in this
     /// one, and so is complete for it. `None` means that the home has gone on to a later term.
     pub async fn open(&self, term: u64) -> Option<Record> {
-        let mut record = self.open_as_left().await;
+        self.try_open(term).await.expect("cannot open the vote record")
+    }
+
+    /// The same for a record that may be damaged.
+    pub async fn try_open(&self, term: u64) -> Result<Option<Record>, Damage> {
+        let mut record = self.open_as_left().await?;
         if record.term() < term {
             record.views.put(TERM, term);
             record.views.remove(&GAP);
@@ -172,13 +224,14 @@ impl Store {
             }
             record.views = record.views.sync().await.expect("cannot write the vote record");
         }
-        (record.term() == term).then_some(record)
+        Ok((record.term() == term).then_some(record))
     }
 
-    /// Reads the record's journal before the library opens it, and gives its certificates and votes to `seen`.
-    pub async fn read(&self, record: &Record, seen: &mut Certificates) -> Recorded {
+    /// Reads the record's journal before the library opens it, and gives its certificates and votes to `seen`, as far
+    /// as any damage.
+    pub async fn read(&self, record: &Record, seen: &mut Certificates) -> Result<Recorded, Damage> {
         let prefix = self.term_prefix(record.term());
-        let context = for_votes(self.context.child("journal"), &prefix).await;
+        let context = for_votes(self.context.child("journal"), &prefix).await?;
         let config = Config {
             partition: journal_partition(&prefix),
             compression: None,
@@ -186,13 +239,11 @@ impl Store {
             page_cache: page_cache(),
             write_buffer: BUFFER_BYTES,
         };
-        let journal = Journal::<_, Artifact<Scheme, Commitment>>::init(context, config).await;
-        let replay =
-            journal.expect("cannot open the vote journal").replay(0, 0, BUFFER_BYTES, ReadOptions::default());
-        let mut replay = replay.await.expect("cannot read the vote journal");
+        let journal = Journal::<_, Artifact<Scheme, Commitment>>::init(context, config).await?;
+        let mut replay = journal.replay(0, 0, BUFFER_BYTES, ReadOptions::default()).await?;
         let (mut voted, mut finalized, mut nullified) = (0, 0, 0);
         while let Some(entry) = replay.next().await {
-            let (.., artifact) = entry.expect("the vote journal is damaged");
+            let (.., artifact) = entry?;
             let view = artifact.view().get();
             voted = voted.max(view);
             match artifact {
@@ -207,9 +258,9 @@ impl Store {
                 Artifact::Notarize(_) | Artifact::Certification(..) => {}
             }
         }
-        let journal = replay.finish().expect("the vote journal is damaged");
+        let journal = replay.finish()?;
         journal.sync_all().await.expect("cannot sync the vote journal");
-        Recorded {
+        Ok(Recorded {
             term: record.term(),
             complete_from: record.complete_from(),
             gap: record.gap(),
@@ -219,7 +270,7 @@ impl Store {
             finalized: finalized.max(seen.final_view()),
             nullified,
             joins: record.joins.clone(),
-        }
+        })
     }
 }
 

@@ -12,7 +12,7 @@ use crate::{
     progress::Progress,
     protocol::{Certificate, Committee, Error, Keys, Term},
     record::{Discard, Store},
-    roll_call::{Inquiry, Post, RollCall},
+    roll_call::{Absentee, Inquiry, Post, RollCall},
     voter::{Voter, Votes, invalid_seal},
     wait::Wait,
 };
@@ -201,15 +201,33 @@ impl Network {
         if let Some(claim) = self.keeper().update(|signer| signer.reach(committee)) {
             self.keeper().until(|signer| signer.has_stored(claim) || signer.trouble().is_some()).await;
         }
-        let record = self.store.open(committee.term().number()).await?;
         let mut certificates = Certificates::new(committee.members().len());
-        self.store.read(&record, &mut certificates).await;
+        let recorded = match self.store.try_open(committee.term().number()).await {
+            Ok(record) => self.store.read(&record?, &mut certificates).await,
+            Err(damage) => Err(damage),
+        };
         let index = committee.index(&self.keys.identity.public());
         let view =
             index.and_then(|index| certificates.finalize_of(index)).map_or(0, |it| it.round.view().get());
         let votes =
             self.keeper().read(|signer| Votes::new(signer, committee, view, certificates.final_view()));
-        Some(Votes { is_intact: votes.is_intact && record.gap() <= view.max(votes.final_view), ..votes })
+        let is_whole = recorded.is_ok_and(|recorded| recorded.gap <= view.max(votes.final_view));
+        Some(Votes { is_intact: votes.is_intact && is_whole, ..votes })
+    }
+
+    /// What is wrong with the vote record, if it is damaged. [`Network::vote`] must not be called then.
+    pub async fn record_damage(&self) -> Option<String> {
+        self.store.read_as_left(&mut Certificates::new(0)).await.err().map(|damage| damage.0)
+    }
+
+    /// Begins to answer roll calls for a validator that cannot join the term. If it `reads_journal`, the answers show
+    /// what can be read of that.
+    pub async fn excuse(&self, committee: &Committee, reads_journal: bool) -> Absentee {
+        let mut certificates = Certificates::new(committee.members().len());
+        if reads_journal {
+            self.store.read_of_term(committee.term().number(), &mut certificates).await;
+        }
+        Absentee::new(self.inquire(committee), certificates)
     }
 
     /// Joins a term of consensus, and leaves any earlier one. The validator follows the chain once a quorum has
@@ -229,7 +247,8 @@ impl Network {
         self.store.forget_before(left.unwrap_or(term)).await?;
         let mut certificates = Certificates::new(committee.members().len());
         certificates.heard_of(committee.base());
-        let recorded = self.store.read(&record, &mut certificates).await;
+        let recorded =
+            self.store.read(&record, &mut certificates).await.expect("the vote journal is damaged");
         let (height, anchor) = anchor(&committee, start, &mut certificates)?;
 
         let gate = Gate::new(self.keeper().clone(), committee.clone());

@@ -19,6 +19,8 @@ pub struct Votes {
     pub term: Term,
     /// Whether its mark proves that the record holds its last vote to finalize, and that it has voted in no later term.
     pub is_intact: bool,
+    /// Whether that mark comes from an operator's word which too few validators have checked.
+    pub rests_on_word: bool,
     /// The join number of that mark.
     pub join: u32,
     /// The join numbers that it knows. A mark with a lower one is void.
@@ -39,6 +41,7 @@ impl Votes {
         Self {
             term: committee.term(),
             is_intact: signer.is_intact(committee, view, final_view),
+            rests_on_word: signer.rests_on_word(),
             join: signer.number(),
             joins: signer.joins().0.iter().map(|(validator, join)| (*validator, join.number)).collect(),
             view,

@@ -27,6 +27,8 @@ pub enum Wait {
     Superseded,
     /// Its witness has lost its mark, so this run must end.
     MarkLost,
+    /// Its vote record cannot be read.
+    Damaged,
     /// It is not a validator of the present epoch.
     NoSeat,
 }
@@ -132,6 +134,11 @@ impl Wait {
                 f,
                 "its witness has lost its mark, as in a reboot, and cannot say whether another process has used that. \
                  The validator must rejoin"
+            ),
+            Self::Damaged => write!(
+                f,
+                "its vote record is damaged, so nobody can vouch for this home. It discards the record and rejoins once \
+                 the chain goes on without it. If the chain cannot, see docs/operate/disaster-recovery.md"
             ),
             Self::NoSeat => {
                 write!(f, "its key is not a validator's in the present epoch, so it only keeps up")

@@ -212,14 +212,14 @@ impl Life {
             false => "",
         };
         match &error {
-            Error::Conflict { evidence, theirs, .. } => self.halt(Halt::Disagreement {
+            Error::Conflict { evidence, is_given_up, .. } => self.halt(Halt::Disagreement {
                 height: evidence.height,
                 finalized_root: evidence.state_root(),
                 our_root: None,
-                fork: Some(theirs.map_or(Fork::GivenUp, |_| Fork::Rival)),
-                reason: match theirs {
-                    Some(_) => format!("{error}. Stop all payments, and follow docs/operate/disaster-recovery.md"),
-                    None => format!(
+                fork: Some(if *is_given_up { Fork::GivenUp } else { Fork::Rival }),
+                reason: match is_given_up {
+                    false => format!("{error}. Stop all payments, and follow docs/operate/disaster-recovery.md"),
+                    true => format!(
                         "{error}. A recovery gave up the branch that this home is on{doubt}: keep it, make a new one, \
                          and see docs/operate/disaster-recovery.md"
                     ),

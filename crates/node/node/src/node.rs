@@ -115,7 +115,9 @@ impl Node {
         let staging = stager.zip(state.as_ref()).and_then(|(stager, state)| stager.report(state));
         Health {
             vouch_refusal: match &unavailable {
-                Some(disputed @ Unavailable::Disputed) => Some(disputed.to_string()),
+                Some(reason @ (Unavailable::Disputed | Unavailable::Waiting(crate::Wait::Damaged, _))) => {
+                    Some(reason.to_string())
+                }
                 _ => voting.voter().and_then(|voter| voter.word_refusal()).map(|it| it.to_string()),
             }
             .or_else(|| voting.claims.refusal()),

@@ -30,6 +30,11 @@ pub struct Answer {
     pub acknowledged: u32,
 }
 
+impl Answer {
+    /// That of a validator which can show no mark.
+    pub const UNMARKED: Self = Self { standing: Standing::Unmarked, number: 0, acknowledged: 0 };
+}
+
 #[derive(Default)]
 pub struct Answers(pub BTreeMap<PublicKey, Answer>);
 

@@ -117,9 +117,7 @@ impl Past {
             && (start.branch != place.branch
                 || (start.epoch, start.recoveries) > (place.epoch, place.recoveries));
         if place.rests_on_word() {
-            // Only a signed recovery takes the place of the answers that the word waits for.
-            let horizon = if start.recoveries == 0 { UNCHECKED } else { start.horizon };
-            return is_later.then_some(Place { horizon, ..start });
+            return is_later.then_some(Place { horizon: UNCHECKED, ..start });
         }
         (is_later && (start.epoch == place.epoch || committee.base() > place.horizon)).then_some(start)
     }

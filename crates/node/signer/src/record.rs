@@ -28,6 +28,9 @@ pub enum Refusal {
     /// The home has no vote record.
     #[error("this home has never voted, so it cannot say what its key has signed")]
     NeverVoted,
+    /// Its vote record cannot be read.
+    #[error("this home's vote record is damaged, so it cannot say what its key has signed")]
+    Damaged,
     /// The witness knows of a later vote.
     #[error("this home lacks a vote that its validator has cast, so it is not the latest")]
     LacksVote,

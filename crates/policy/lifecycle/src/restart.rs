@@ -47,6 +47,9 @@ pub enum Suspect {
 }
 
 impl FailedRuns {
+    /// The count that a vote record stands for once it has been found damaged.
+    pub const DAMAGED_RECORD: Self = Self(RUNS_FOR_VOTES);
+
     /// The count after one more.
     pub fn after(self, run: FailedRun) -> Self {
         Self(match run {

@@ -89,20 +89,36 @@ impl Data {
     }
 
     pub(crate) fn check_terms_after(&self, known: Term, extended: &Epochs) -> Result<()> {
-        for handover in extended.handovers().filter(|handover| handover.term() > known) {
+        let news = || extended.handovers().filter(|handover| handover.term() > known);
+        let is_given_up =
+            |height| news().filter_map(Handover::recovery).any(|it| it.recovery.gives_up(height));
+        for handover in news() {
             self.check_agrees(handover.last())?;
             if let Some(signed) = handover.recovery() {
-                self.check_loses_nothing(&signed.recovery)?;
+                self.check_loses_nothing(&signed.recovery, is_given_up)?;
             }
         }
         Ok(())
     }
 
-    fn check_loses_nothing(&self, recovery: &Recovery) -> Result<()> {
+    fn check_loses_nothing(&self, recovery: &Recovery, is_given_up: impl Fn(Height) -> bool) -> Result<()> {
         let Recovery { last, kept, may_lose_payments, .. } = recovery;
         let check = |ours: Header| {
             let theirs = kept.get((ours.height - last.height - 1) as usize).copied();
-            if theirs == Some(ours.hash()) { Ok(()) } else { Err(conflict(&ours, theirs, last)) }
+            if theirs == Some(ours.hash()) {
+                return Ok(());
+            }
+            if !is_given_up(ours.height) {
+                return Err(conflict(&ours, theirs, &ours));
+            }
+            let (height, evidence) = (ours.height, last.clone().into());
+            Err(Error::Conflict {
+                height,
+                ours: ours.hash(),
+                theirs,
+                is_given_up: theirs.is_none(),
+                evidence,
+            })
         };
         // A node whose handovers were damaged learns them again, and holds blocks of the very terms that are news.
         let known = self.epochs();
@@ -155,5 +171,6 @@ impl Data {
 
 /// The error for a final block of `ours` at whose height the chain of `evidence` has another block, or none.
 pub(super) fn conflict(ours: &Header, theirs: Option<Hash>, evidence: &Header) -> Error {
-    Error::Conflict { height: ours.height, ours: ours.hash(), theirs, evidence: evidence.clone().into() }
+    let evidence = evidence.clone().into();
+    Error::Conflict { height: ours.height, ours: ours.hash(), theirs, is_given_up: false, evidence }
 }

@@ -168,7 +168,7 @@ impl Peers {
                 first if first.parent == ours => Ok(headers),
                 first => {
                     let (theirs, evidence) = (Some(first.parent), first.clone().into());
-                    Err(Error::Conflict { height, ours, theirs, evidence }.into())
+                    Err(Error::Conflict { height, ours, theirs, is_given_up: false, evidence }.into())
                 }
             }
         };

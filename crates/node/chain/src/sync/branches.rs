@@ -29,6 +29,7 @@ impl Peers {
             height: last.height,
             ours: last.hash(),
             theirs: None,
+            is_given_up: true,
             evidence: tip.header.into(),
         })
     }

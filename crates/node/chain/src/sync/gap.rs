@@ -41,7 +41,7 @@ impl Peers {
             (Err(error), _) => Err(error),
             (_, Some(ours)) if ours != target.header => {
                 let (theirs, evidence) = (Some(target.header.hash()), target.header.clone().into());
-                Err(Error::Conflict { height, ours: ours.hash(), theirs, evidence })
+                Err(Error::Conflict { height, ours: ours.hash(), theirs, is_given_up: false, evidence })
             }
             _ => Ok(history.supports_state_at(height)),
         }

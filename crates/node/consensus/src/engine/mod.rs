@@ -284,7 +284,7 @@ impl Parts {
         floor: Floor<Scheme, Commitment>,
         [votes, certificates, repair]: [(Sender, Inbox); 3],
     ) {
-        let context = for_votes(context, &self.prefix).await;
+        let context = for_votes(context, &self.prefix).await.expect("cannot open the vote journal");
         let Self { host, committee, index, gate, pacer, progress, attendance, app, .. } = self;
         let timeouts = Timeouts::new(&committee);
         let observer = Observer {

@@ -1,6 +1,6 @@
 //! How a newcomer learns that the present term has not ended. Blocks cannot show that, since a peer may bring old ones.
 
-use super::wire::{Message, Nonce};
+use super::wire::{Call, Message, Nonce, Reply};
 use crate::{network::Link, protocol::Committee};
 use std::collections::BTreeSet;
 use stepwise_types::{Hash, Height, PublicKey, encode};
@@ -26,11 +26,26 @@ impl Inquiry {
         &self.committee
     }
 
-    /// Whether more than f validators have shown that their consensus runs. Every quorum has one of them, so they hold
-    /// each block that the term may still need. Each call asks the rest.
-    pub fn has_keepers(&mut self) -> bool {
-        self.is_term_open(Height::MAX);
-        self.assured_by.len() > self.committee.members().len() - self.committee.quorum()
+    /// How many validators have given their assurance.
+    pub(super) fn assurances(&self) -> usize {
+        self.assured_by.len()
+    }
+
+    /// Notes the answers that have come, and gives every call that came with them its `reply`.
+    pub(super) fn read(&mut self, reply: impl Fn(usize, Call) -> Option<Reply>) {
+        while let Some((peer, message)) = self.link.try_recv() {
+            match (self.committee.index(&peer), borsh::from_slice(&message)) {
+                (Some(_), Ok(Message::TermIsOpen { nonce })) if nonce == self.nonce => {
+                    self.assured_by.insert(peer);
+                }
+                (Some(index), Ok(Message::Call(call))) => {
+                    if let Some(reply) = reply(index, call) {
+                        self.link.send(peer, encode(&Message::Reply(reply)).into());
+                    }
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Whether a quorum has ruled out, since the inquiry began, that the term's last block was notarized. Until then,
@@ -40,13 +55,7 @@ impl Inquiry {
         if std::mem::replace(&mut self.end, end) != end {
             (self.nonce, self.assured_by) = (Hash::of(&self.nonce).0, BTreeSet::new());
         }
-        while let Some((peer, message)) = self.link.try_recv() {
-            if matches!(borsh::from_slice(&message), Ok(Message::TermIsOpen { nonce }) if nonce == self.nonce)
-                && self.committee.has(&peer)
-            {
-                self.assured_by.insert(peer);
-            }
-        }
+        self.read(|_, _| None);
         let is_open = self.assured_by.len() >= self.committee.quorum();
         for peer in self.committee.members().iter().filter(|it| !is_open && !self.assured_by.contains(it)) {
             self.link.send(*peer, encode(&Message::Inquiry { nonce: self.nonce, end }).into());

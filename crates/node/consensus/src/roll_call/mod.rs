@@ -2,6 +2,7 @@
 //!
 //! It carries messages to and from the signer, which decides. `stepwise_signer` has the rules and their argument.
 
+mod absentee;
 mod caller;
 mod diagnosis;
 mod inquiry;
@@ -10,6 +11,7 @@ mod replies;
 mod tests;
 mod wire;
 
+pub use absentee::Absentee;
 pub use caller::RollCall;
 pub use diagnosis::{diagnose, only_abstains};
 pub use inquiry::Inquiry;

@@ -77,8 +77,7 @@ impl Post {
         let answer = |signer: &Signer| {
             signer.has_stored(revision).then(|| (signer.answer(peer, sight), signer.is_current()))
         };
-        let none = Answer { standing: Standing::Unmarked, number: 0, acknowledged: 0 };
-        self.gate.read(answer).unwrap_or((none, false))
+        self.gate.read(answer).unwrap_or((Answer::UNMARKED, false))
     }
 
     /// Tells the others not to count on this validator's votes.

@@ -134,6 +134,9 @@ impl Recoveries {
                 aside(usize::MAX, || this.check_valid(&before, &after, &blocks))?;
                 let end_term = || {
                     this.end_term(&data, term, voted, &basis, &blocks)?;
+                    if testimony.rests_on_word {
+                        this.files.note_taken_on_word(&recovery)?;
+                    }
                     if gives_up_terms { this.files.note_given_up(kept_term, recovery.hash()) } else { Ok(()) }
                 };
                 match panics::fatal(|| data.adopt(&handovers, end_term)) {

@@ -5,12 +5,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::{io::ErrorKind, sync::Arc};
 use stepwise_chain::{Data, Epochs, Error, Handover, ProposalPart, Response, Result, Tenure};
 use stepwise_consensus::{Network, Term};
-use stepwise_trust::Basis;
+use stepwise_trust::{Basis, Recovery};
 use stepwise_types::{Block, Hash, Height, encode};
 
 /// The files in a home that hold the latest recovery's blocks, and its basis.
 const BLOCKS: &str = "kept-blocks";
 const BASIS: &str = "recovery-basis";
+
+/// The file in a home that names the last recovery which the validator took while its mark rested on an unchecked word.
+const TAKEN_ON_WORD: &str = "recovery-on-word";
 
 /// The file in a home that names a recovery and the last term which it kept, until the votes of the later ones are gone.
 const GIVEN_UP_AFTER: &str = "given-up-after";
@@ -25,6 +28,19 @@ impl RecoveryFiles {
     pub fn keep(&self, basis: &Basis, blocks: &[Arc<Block>]) -> Result<()> {
         self.env.storage.home.replace(BLOCKS, &encode(&Vec::from_iter(blocks.iter().map(Arc::as_ref))))?;
         Ok(self.env.storage.home.replace(BASIS, &encode(basis))?)
+    }
+
+    /// Notes that only this recovery ends the wait of the validator's word.
+    pub fn note_taken_on_word(&self, recovery: &Recovery) -> Result<()> {
+        Ok(self.env.storage.home.replace(TAKEN_ON_WORD, &recovery.hash().0)?)
+    }
+
+    /// Whether it may have noted that of the recovery which begins a term.
+    pub fn was_taken_on_word(&self, tenure: &Tenure) -> bool {
+        match self.env.storage.home.read(TAKEN_ON_WORD) {
+            Ok(noted) => tenure.recovery().is_some_and(|recovery| noted == recovery.hash().0),
+            Err(error) => error.kind() != ErrorKind::NotFound,
+        }
     }
 
     /// Notes that a recovery gives up the terms after `kept`, for [`Self::forget_given_up_votes`].

@@ -61,8 +61,8 @@ impl Testifier {
         }
     }
 
-    /// What this node knows of the end of the chain. It answers once it has a state, and a validator once it has
-    /// read its consensus storage or halted.
+    /// What this node knows of the end of the chain. A validator answers once it has a state, and has read its
+    /// consensus storage or halted.
     pub async fn testify(self: &Arc<Self>) -> Result<Testimony, Unavailable> {
         Ok(self.testify_with_vote(&[]).await?.0)
     }
@@ -75,8 +75,9 @@ impl Testifier {
         offered: &[Handover],
     ) -> Result<(Testimony, u64), Unavailable> {
         let data = self.chain.data().ok_or(Unavailable::Syncing)?;
-        if let Some(testimony) = self.without_state(data) {
-            return Ok((testimony, 0));
+        // An empty node that knows that an epoch has ended takes no state of that epoch until a recovery names one.
+        if !data.has_begun() && data.epochs().term().epoch > 0 {
+            return Ok((self.without_state(data), 0));
         }
         let (voter, has_no_seat) = (self.voting.voter(), self.life.status().wait() == Some(&Wait::NoSeat));
         let may_be_stopped = self.is_stopped(true);
@@ -103,7 +104,11 @@ impl Testifier {
         // until a recovery names one, so it must testify from the state that is still on its disk.
         let put_aside = || data.state().filter(|state| state.epoch().number < data.epochs().term().epoch);
         let state = self.life.state();
-        let state = state.or_else(put_aside).ok_or(Unavailable::Syncing)?;
+        let Some(state) = state.or_else(put_aside) else {
+            // A follower takes no state without a quorum's answer, which a stopped chain may never give.
+            let is_follower = self.env.identity.is_none();
+            return is_follower.then(|| (self.without_state(data), 0)).ok_or(Unavailable::Syncing);
+        };
         let (tenure, last) = (data.epochs().after(state.height()).clone(), state.header().clone());
         let Tenure { committee, epoch, .. } = &*tenure;
         // It is about to join the term, or to publish the block.
@@ -151,6 +156,7 @@ impl Testifier {
                 && view <= held_view
                 && !lacks_kept,
             is_renewed,
+            rests_on_word: votes.as_ref().is_some_and(|votes| votes.rests_on_word),
             join: Some(votes.as_ref().map_or(0, |votes| votes.join)),
             joins: votes.iter().flat_map(|votes| votes.joins.iter().copied()).collect(),
             view,
@@ -196,19 +202,18 @@ impl Testifier {
         }
     }
 
-    /// The word of a node that holds no block, and knows that an epoch has ended. It takes no state of that epoch until a
-    /// recovery names one, so the draft must hear it as it is.
-    fn without_state(&self, data: &Data) -> Option<Testimony> {
+    /// The word of a node that waits for the recovery to get a state, so that the draft must hear it as it is.
+    fn without_state(&self, data: &Data) -> Testimony {
         let (epochs, identity) = (data.epochs(), self.env.identity);
         let seated =
             epochs.tenures().filter(|it| identity.is_some_and(|identity| it.committee.has(&identity)));
-        (!data.has_begun() && epochs.term().epoch > 0).then(|| Testimony {
+        Testimony {
             identity,
             seats: seated.map(|tenure| tenure.epoch.number).collect(),
             is_stopped: true,
-            knows_later_epoch: true,
+            knows_later_epoch: epochs.term().epoch > 0,
             ..self.of_term(data, epochs.latest())
-        })
+        }
     }
 
     /// A node that knows of a later final block than its own first gets the time to fetch that.
@@ -250,8 +255,8 @@ impl Testifier {
     /// See [`Testimony::is_renewed`]. Of several `unsealed` recoveries in a row, only the last one's basis is at hand.
     fn is_renewed(&self, tenure: &Tenure, unsealed: u8) -> bool {
         let was_lost = |heard: &Heard| Some(heard.identity) == self.env.identity && !heard.is_intact;
-        unsealed > 1
-            || unsealed == 1 && self.files.basis(tenure).is_none_or(|basis| basis.heard.iter().any(was_lost))
+        let had_no_mark = || self.files.basis(tenure).is_none_or(|basis| basis.heard.iter().any(was_lost));
+        unsealed > 1 || unsealed == 1 && (had_no_mark() || self.files.was_taken_on_word(tenure))
     }
 
     /// Whether the recovery that begins a term was drafted on the word of this very process.

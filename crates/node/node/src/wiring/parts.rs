@@ -130,7 +130,7 @@ impl Parts {
         let trials = part!(Trials::new(env, chain, life, jobs, coverages));
         let preparation = part!(Preparation { env, chain, life, jobs, protocols, messages, leave, trials });
         let roster = part!(Roster { env, life, voting, messages, preparation });
-        let cure = part!(Cure { env, life, clock, testifier });
+        let cure = part!(Cure { env, chain, life, clock, testifier });
         let seating = part!(Seating { env, life, voting, clock, pool, driver, files, testifier });
 
         let tips = part!(Tips::new(env, chain, life, voting, heads, losses));

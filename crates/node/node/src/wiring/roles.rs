@@ -95,6 +95,7 @@ async fn run_validator(parts: &Parts, validator: &Validator) -> Halt {
     together!(
         parts.runner.live(Ok(peers.clone()), seek, work),
         parts.roster.keep_moves(network),
+        parts.cure.attend_while_full(network),
         parts.seating.hang_up_once_abandoned(network),
         parts.keeper.keep(None),
         exchange.serve(|request| {

@@ -1,7 +1,7 @@
 //! How a signer gets a mark for its term, and a quorum's word that the mark is its latest.
 
 use super::{Entry, Sight, Signer, Sitting};
-use crate::{Answer, MARGIN, Past, Place, Refusal, Standing, mark::UNCHECKED};
+use crate::{Answer, MARGIN, Mark, Past, Place, Refusal, Standing, mark::UNCHECKED};
 use stepwise_types::PublicKey;
 
 impl Signer {
@@ -36,7 +36,7 @@ impl Signer {
 
     /// Whether an operator's word made its mark, and waits for more answers.
     pub fn rests_on_word(&self) -> bool {
-        self.place().is_some_and(|place| place.rests_on_word())
+        matches!(self.custody.wanted(), Some(Mark { past: Past::In(place), .. }) if place.rests_on_word())
     }
 
     /// Whether a quorum has shown it all that was final when it started, so that the node may serve.
@@ -157,7 +157,8 @@ impl Signer {
             [place.floor, missing].into_iter().filter(|view| *view > MARGIN).fold(recorded.gap, u64::max);
         place.voted = place.voted.max(recorded.voted);
         place.finalized = place.finalized.max(recorded.finalized);
-        if place.rests_on_word() && self.has_heard_a_voter() {
+        // Only a recovery that has heard this very process takes the place of the answers that a word waits for.
+        if place.rests_on_word() && (self.has_heard_a_voter() || self.sitting().entry == Entry::Named) {
             place.horizon = 0;
         }
         let is_true = sight.shown <= place.top() && sight.shown_final <= place.finalized.max(place.floor);

@@ -373,11 +373,13 @@ fn a_word_waits_for_all_answers_or_over_f_informed_ones_and_outlasts_a_restart_a
         signer.hears(unmarked, Unmarked, 0);
         assert_eq!(signer.standing(&SIGHT), standing);
     }
-    for (term, standing) in
-        [(epoch_after(&founders(), 30), Joining), (branch_after(&founders(), 1), Informed)]
+    let (epoch, branch) = (epoch_after(&founders(), 30), branch_after(&founders(), 1));
+    for (term, is_named, standing) in
+        [(&epoch, false, Joining), (&branch, false, Joining), (&branch, true, Informed)]
     {
         let mut signer = vouched();
-        signer.sit(&term, Recorded::default());
+        signer.enter(term, Recorded { term: term.term().number(), ..Recorded::default() }, is_named);
+        signer.settle();
         assert_eq!(signer.standing(&SIGHT), standing);
     }
 }

@@ -138,7 +138,7 @@ impl Epochs {
     }
 
     /// Whether a seal from anybody shows that its block is final. More than f of its signers must be validators now, since
-    /// retired keys can seal whatever they like. And no later recovery may have given up its height.
+    /// retired keys can seal whatever they like. And no later recovery may have accepted the loss of its height.
     pub fn is_bound_by(&self, sealed: &Sealed) -> bool {
         if crate::legacy::branchless_loss(self).is_some() {
             return false;
@@ -147,7 +147,7 @@ impl Epochs {
             if tenure.committee.sealed_with_members_of(&self.latest().committee, sealed) {
                 return true;
             }
-            if tenure.recovery().is_some_and(|recovery| recovery.last.height < sealed.header.height) {
+            if tenure.recovery().is_some_and(|recovery| recovery.gives_up(sealed.header.height)) {
                 break;
             }
         }

@@ -9,6 +9,8 @@
 //! transactions failed or expired. So it runs none unless its own votes rule a rival out. The operators accept that loss.
 //!
 //! A Byzantine validator can hide its vote, or claim a higher one for another branch. [`Assurance`] allows for both.
+//! It counts no record that only an unchecked word shows to be the latest, since the validator that could expose the word
+//! is the very one that the recovery does without.
 
 use super::{
     Assurance, Basis, Heard, NextRoster, Occasion, Recovery, RecoveryFile, SignedRecovery, Testimony,
@@ -149,7 +151,9 @@ impl<'a> Ending<'a> {
         };
         let backs = |identity: &&PublicKey| {
             let word = self.validators.get(identity).filter(|_| self.intact.contains(identity));
-            word.is_some_and(|word| !word.is_renewed && word.blocks.iter().all(is_kept))
+            word.is_some_and(|word| {
+                !word.is_renewed && !word.rests_on_word && word.blocks.iter().all(is_kept)
+            })
         };
         let of = |members: &[PublicKey], size| Assurance {
             records: members.iter().filter(backs).count(),
@@ -255,8 +259,8 @@ fn check_agreement(word: &Testimony, highest: &Testimony) -> Result<()> {
         _ if word.last == highest.last && roster(word) != roster(highest) => {
             format!("the nodes that hold block {end} report different rosters for it, so one of them lies")
         }
-        _ if word.last.is_none() && word.epoch <= highest.epoch => {
-            "a node is still fetching the state".to_owned()
+        _ if word.last.is_none() && word.identity.is_some() && word.epoch <= highest.epoch => {
+            "a validator is still fetching the state".to_owned()
         }
         _ => return Ok(()),
     }))

@@ -102,6 +102,11 @@ impl Recovery {
         self.may_lose_payments && self.occasion.is_some()
     }
 
+    /// Whether the operators accepted that an earlier final block at this height may be lost.
+    pub fn gives_up(&self, height: Height) -> bool {
+        self.may_lose_payments && self.last.height < height
+    }
+
     /// See [`Occasion::is_bound`].
     pub fn is_bound(&self) -> bool {
         self.occasion.as_ref().is_some_and(|occasion| occasion.is_bound)

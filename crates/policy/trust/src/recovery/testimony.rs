@@ -35,7 +35,7 @@ pub struct Testimony {
     pub next_roster: Option<NextRoster>,
     /// The fewest blocks from a motion to the change of roster that it decides.
     pub notice_blocks: u64,
-    /// The last final block that the node holds. It has none if only a recovery can tell it which state to fetch.
+    /// The last final block that the node holds. It has none if it can fetch no state until the chain is recovered.
     pub last: Option<Header>,
     /// If it has none, the epochs in which it is a validator.
     #[serde(default)]
@@ -57,6 +57,9 @@ pub struct Testimony {
     /// blocks before that recovery.
     #[serde(default)]
     pub is_renewed: bool,
+    /// Whether that mark comes from an operator's word which too few validators have checked. The home may then be a backup.
+    #[serde(default)]
+    pub rests_on_word: bool,
     /// The join number of that mark, or zero if it has none. A node of 0.6.0 knows of no marks.
     pub join: Option<u32>,
     /// The highest join number that it knows of each validator.

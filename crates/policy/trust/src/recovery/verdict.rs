@@ -43,7 +43,7 @@ impl fmt::Display for Verdict {
             Self::Unproven(liars) => write!(
                 f,
                 "not proven safe: the intact vote records show no later block, but {} of their validators could \
-                 hide one by lying. Ask the members for the last outcomes that they saw",
+                 hide one by lying, or by having vouched for a backup. Ask the members for the last outcomes that they saw",
                 liars.saturating_add(1)
             ),
             Self::Loss(loss) => loss.fmt(f),
@@ -58,7 +58,7 @@ impl fmt::Display for Verdict {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Assurance {
-    /// The intact vote records all of whose blocks are kept.
+    /// The intact vote records all of whose blocks are kept, and that rest on no unchecked word.
     pub records: usize,
     /// The set's f.
     pub faults: usize,

@@ -175,7 +175,7 @@ impl Run {
         }
         let watch = &mut self.watches[number];
         let until = &mut self.world.hit_until.lock()[number];
-        if is_hit || watch.is_halted() || watch.is_kept_out_by_panics() {
+        if is_hit || watch.is_halted() || watch.is_kept_out_by_damaged_votes() {
             *until = Height::MAX;
         } else if *until == Height::MAX
             && watch.height >= latest

@@ -11,7 +11,7 @@ use stepwise_host::{
     Task,
     sim::{Choice, SignedVote},
 };
-use stepwise_node::{Halt, Health, Node, Unavailable};
+use stepwise_node::{Halt, Health, Node, Unavailable, Wait};
 use stepwise_signer::{Mark, Past, Place};
 use stepwise_state::Disk;
 use stepwise_timekeeper::{FaultKind, Standing};
@@ -80,6 +80,8 @@ pub struct Watch {
     /// The staged files in which one was flipped, and that it has not halted for.
     pub rotten: std::collections::BTreeSet<String>,
     pub had_damaged_votes: bool,
+    /// Whether this process has said that its vote record is damaged.
+    has_found_damaged_votes: bool,
     /// Whether this process has had failing or damaged consensus storage, on which the library panics.
     pub may_panic: bool,
     /// The highest block that it is known to hold durably, and the highest sealed one that it has ever held.
@@ -268,6 +270,7 @@ impl Watch {
             flipped: Vec::new(),
             rotten: Default::default(),
             had_damaged_votes: false,
+            has_found_damaged_votes: false,
             may_panic: false,
             height: 0,
             sealed: 0,
@@ -284,6 +287,7 @@ impl Watch {
     /// Prepares for a process that must not vote below `least`.
     pub fn before_start(&mut self, site: &mut Site, least: Height) {
         self.flipped.clear();
+        self.has_found_damaged_votes = false;
         self.may_panic = self.had_damaged_votes || self.may_panic && self.has_failing_disk;
         site.machine.allow_panics(self.may_panic);
         site.failed_runs = self.panics;
@@ -295,9 +299,11 @@ impl Watch {
         self.halt.is_some()
     }
 
-    /// Whether its damaged consensus storage has ended the last process, and this one has not voted yet.
-    pub fn is_kept_out_by_panics(&self) -> bool {
-        self.had_damaged_votes && self.panics > 0 && self.voting_from.is_none()
+    /// Whether its damaged consensus storage has ended the last process or was found by this one, which has not voted yet.
+    pub fn is_kept_out_by_damaged_votes(&self) -> bool {
+        self.had_damaged_votes
+            && (self.panics > 0 || self.has_found_damaged_votes)
+            && self.voting_from.is_none()
     }
 
     /// Whether it has halted because it found its data damaged.
@@ -362,6 +368,12 @@ impl Watch {
     fn observe(&mut self, world: &World, site: &Site, node: &Node) -> Option<Health> {
         let health = node.health();
         self.has_voted |= health.voting;
+        if self.had_damaged_votes
+            && matches!(health.unavailable, Some(Unavailable::Waiting(Wait::Damaged, _)))
+        {
+            self.has_found_damaged_votes = true;
+            self.lose_votes();
+        }
         if let Some(header) = health.header.as_ref().filter(|header| header.height > self.height) {
             let history = node.history().ok()?;
             // This process did not run the block, and a download keeps no seal but the last.

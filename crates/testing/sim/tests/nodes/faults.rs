@@ -370,16 +370,13 @@ fn ruined_consensus_storage_is_discarded_once_the_chain_moves_without_it() {
         let machine = cluster.sites[3].machine.clone();
         let mut image = machine.disk_image();
         (0..500).for_each(|seed| image.damage(seed));
-        machine.restore_disk(&image);
-        machine.allow_panics(true);
-        cluster.start(3).await;
-        cluster.until("panicked", || !machine.is_running()).await;
-
-        cluster.crash(3).await;
-        machine.allow_panics(false);
-        cluster.sites[3].failed_runs = 4;
-        cluster.start(3).await;
-        cluster.until("voted", || cluster.node(3).health().voting).await;
+        for failed_runs in [0, 4] {
+            cluster.crash(3).await;
+            machine.restore_disk(&image);
+            cluster.sites[3].failed_runs = failed_runs;
+            cluster.start(3).await;
+            cluster.until("voted", || cluster.node(3).health().voting).await;
+        }
         cluster.crash(0).await;
         cluster.reach(cluster.height(1).unwrap() + 2, &[1, 2, 3]).await;
     });

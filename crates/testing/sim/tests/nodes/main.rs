@@ -5,6 +5,7 @@ mod block_times;
 mod branches;
 mod churn;
 mod clocks;
+mod coming_back;
 mod commands;
 mod copies;
 mod corrections;

@@ -376,3 +376,17 @@ fn drafting_again_proves_no_more_than_the_first_draft_did() {
         goes_on_with(cluster, &lost, ALL).await;
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: the block is left out")]
+fn known_issue_an_unproven_recovery_keeps_a_block_that_its_only_voter_hides() {
+    simulate(1, async |cluster| {
+        let lost = lose_a_block_that_one_survivor_voted_for(cluster).await;
+        assert!(cluster.draft(ALL).await.signed.recovery.allows(&lost));
+        let mut words = cluster.testimonies(ALL).await.unwrap();
+        words[0].blocks.clear();
+        let file = stepwise_trust::Ending::of(&words).unwrap().draft().unwrap();
+        let is_kept = file.signed.recovery.allows(&lost);
+        assert!(is_kept || file.loss().is_some(), "known issue: the block is left out");
+    });
+}

@@ -409,3 +409,28 @@ fn a_follower_that_has_halted_a_fork_halts_too() {
         assert!(halt.is_some_and(|it| it.is_fork()), "the follower is only stale");
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: a final block is replaced")]
+fn known_issue_witnesses_that_resume_from_snapshots_of_their_memory_fork_nothing() {
+    simulate(2, async |cluster| {
+        let lost = lose(cluster, 3, &[], Cluster::return_to).await.header;
+        cluster.start_all(ALL).await;
+        cluster.pass(30 * BLOCK_TIME).await;
+        let held = cluster.node(0).history().unwrap().header(lost.height).unwrap();
+        assert!(held.is_none_or(|held| held == lost), "known issue: a final block is replaced");
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: the fork goes on")]
+fn known_issue_a_lost_block_stops_a_fork_that_has_replaced_most_of_its_validators() {
+    simulate(2, async |cluster| {
+        let lost = lose(cluster, 3, &[], Cluster::return_to).await;
+        cluster.start_all(ALL).await;
+        cluster.reach(lost.header.height + 5, ALL).await;
+        let new = cluster.newcomers(3, ALL).await;
+        cluster.change(&[&[0], &new[..]].concat(), &new, &ALL[1..]).await;
+        assert!(show(cluster, 0, &lost).await == Relation::Forked, "known issue: the fork goes on");
+    });
+}

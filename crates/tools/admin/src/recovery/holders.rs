@@ -27,14 +27,16 @@ enum Headers {
 impl Holder {
     /// A node that has given this testimony.
     pub async fn running(client: &Client, testimony: &Testimony) -> Result<Self> {
+        let reached = match client.sync(&Request::Tip).await? {
+            Response::Tip(sealed) => sealed.map(|sealed| sealed.header),
+            _ => None,
+        };
         let survivor = Survivor {
             name: client.url().to_owned(),
-            last: testimony.last.clone(),
+            // Blocks can outlive a state, and must be of the same history.
+            last: testimony.last.clone().or_else(|| reached.clone()),
             held: testimony.height(),
-            reached: match client.sync(&Request::Tip).await? {
-                Response::Tip(sealed) => sealed.map(|sealed| sealed.header),
-                _ => None,
-            },
+            reached,
             cuts: Some(testimony.cuts.clone()),
             has_met_fork: client.node().await?.has_met_fork(),
             has_unread_votes: false,
