@@ -3,6 +3,7 @@
 //! A request only adds to a table in memory. Once a second, each row of that becomes a line, so a thousand reads by one
 //! client make one line. Each kind of request has files and a bound of its own, so a flood of one pushes out no other.
 
+mod lines;
 mod subject;
 
 use super::{Peer, Viewer};
@@ -16,9 +17,7 @@ use parking_lot::Mutex;
 use serde_json::json;
 use std::{
     collections::{BTreeSet, HashMap},
-    fs::{self, OpenOptions},
-    io::{self, Write},
-    mem,
+    fs, io, mem,
     net::IpAddr,
     path::PathBuf,
     sync::Arc,
@@ -50,7 +49,7 @@ pub struct AccessLog {
 struct Table {
     rows: HashMap<(Asker, Option<StatusCode>), Row>,
     subjects: usize,
-    /// The requests that found no row.
+    /// The requests that found no row, or whose lines could not be written.
     unlisted: u64,
 }
 
@@ -132,12 +131,14 @@ impl AccessLog {
         }
     }
 
-    /// Writes what has gathered.
+    /// Writes what has gathered. What it cannot write is counted in the next lines that it can.
     pub fn flush(&self) -> io::Result<()> {
         let (_writing, time) = (self.writing.lock(), humantime::format_rfc3339_seconds(SystemTime::now()));
         let write = |(table, (name, eighths)): (&Mutex<Table>, (&str, u64))| {
-            let table = mem::take(&mut *table.lock());
-            self.append(name, &table.lines(&time.to_string()), self.max_bytes / 8 * eighths)
+            let gathered = mem::take(&mut *table.lock());
+            let requests = gathered.requests();
+            self.append(name, &gathered.lines(&time.to_string()), self.max_bytes / 8 * eighths)
+                .inspect_err(|_| table.lock().unlisted += requests)
         };
         Vec::from_iter(self.tables.iter().zip(FILES).map(write)).into_iter().collect()
     }
@@ -150,12 +151,13 @@ impl AccessLog {
         let path = self.folder.join(format!("{name}.jsonl"));
         match fs::metadata(&path) {
             Ok(file) if file.len() + lines.len() as u64 > room / 2 => {
+                lines::append(&path, "")?;
                 fs::rename(&path, self.folder.join(format!("{name}.1.jsonl")))?;
             }
             Err(_) if !self.folder.exists() => fs::create_dir(&self.folder)?,
             _ => {}
         }
-        OpenOptions::new().create(true).append(true).open(path)?.write_all(lines.as_bytes())
+        lines::append(&path, lines)
     }
 }
 
@@ -185,6 +187,10 @@ impl Table {
         } else {
             row.unlisted += u64::from(!row.subjects.contains(&subject));
         }
+    }
+
+    fn requests(&self) -> u64 {
+        self.rows.values().map(|row| row.count).sum::<u64>() + self.unlisted
     }
 
     fn lines(self, time: &str) -> String {
@@ -250,6 +256,37 @@ mod tests {
         assert_eq!(lines(&log, "refusals.jsonl")[0]["subjects"], json!(["account=ann"]));
         let last = lines(&log, "reads.jsonl").pop().unwrap();
         assert_eq!((&last["count"], last["subjects"].as_array().unwrap().len()), (&json!(100), 50));
+    }
+
+    #[test]
+    fn a_torn_line_is_cut_off_before_the_next_is_written() {
+        for (whole, torn) in
+            [("", "{\"ti".to_owned()), ("{}\n", "{\"ti".to_owned()), ("{}\n", "\0".repeat(200_000))]
+        {
+            let home = tempfile::tempdir().unwrap();
+            let log = AccessLog::new(home.path().into(), 64 << 20);
+            fs::write(home.path().join("reads.jsonl"), [whole, &torn].concat()).unwrap();
+            ask(&log, ("/v1/balance", "/v1/balance?account=ann"), 1, 200);
+            log.flush().unwrap();
+            let lines = lines(&log, "reads.jsonl");
+            assert_eq!(lines.len(), whole.lines().count() + 1);
+            assert_eq!(lines.last().unwrap()["subjects"], json!(["account=ann"]));
+        }
+    }
+
+    #[test]
+    fn what_could_not_be_written_is_counted_afterwards() {
+        let home = tempfile::tempdir().unwrap();
+        let log = AccessLog::new(home.path().into(), 64 << 20);
+        let obstacle = home.path().join("reads.jsonl");
+        fs::create_dir(&obstacle).unwrap();
+        for _ in 0..2 {
+            (0..3).for_each(|_| ask(&log, ("/v1/status", "/v1/status"), 1, 200));
+            log.flush().unwrap_err();
+        }
+        fs::remove_dir(&obstacle).unwrap();
+        log.flush().unwrap();
+        assert_eq!(lines(&log, "reads.jsonl")[0]["unlisted"], 6);
     }
 
     #[test]
