@@ -12,7 +12,10 @@ RESEND_SECONDS = 2.0
 
 
 class Members:
-    """Lists, adds and revokes keys. After Unavailable a change may still come, and is safe to repeat."""
+    """Lists, adds and revokes keys. After Unavailable a change may still come, and is safe to repeat.
+
+    A change that later ones may have undone raises Refused, and is not signed again.
+    """
 
     def __init__(self, nodes: Nodes, chain_id: str, timeout: float) -> None:
         self._nodes, self._chain_id, self._timeout = nodes, chain_id, timeout
@@ -33,11 +36,19 @@ class Members:
 
     def _change(self, signer: Key, edit: Callable[[set[str]], set[str]]) -> set[str]:
         deadline, due = time.monotonic() + self._timeout, 0.0
+        signed: int | None = None
         while True:
             keys, sequence, branch = self._read(signer.member, deadline)
             if edit(keys) == keys:
                 return keys
+            if signed is not None and sequence > signed + 1:
+                raise Refused(
+                    PROBLEM + "superseded",
+                    f"the keys have changed {sequence - signed} times since this change was signed, "
+                    "so it may have run and been undone. It was not signed again",
+                )
             if time.monotonic() >= due:
+                signed = sequence
                 change = signer.sign_keys(edit(keys), self._chain_id, sequence, branch)
                 try:
                     self._nodes.ask(Request("/v1/keys", body=change), lambda body: body["id"], deadline)

@@ -1,7 +1,7 @@
 //! A member's own changes of its keys.
 
 use crate::{Client, Error, Nodes, Signer};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use std::collections::BTreeSet;
 use stepwise_types::{
     Hash, Height, KeyChange, PublicKey, Signing,
@@ -32,6 +32,8 @@ impl Nodes {
 
     /// Edits the keys of the member that is shown, and waits until that is final. If another change comes first, it
     /// edits the keys that this leaves. It signs nothing where the edit changes nothing, so it is safe to repeat.
+    ///
+    /// After several changes it cannot tell whether its own ran and was undone, so it then signs no other.
     pub async fn change_keys(
         &self,
         mut shown: Member,
@@ -39,12 +41,20 @@ impl Nodes {
         edit: impl Fn(&mut BTreeSet<PublicKey>),
     ) -> Result<Member> {
         let Member { chain_id, member, height, .. } = shown;
+        let mut signed = shown.sequence;
         loop {
             let mut change = shown.change(shown.keys.clone(), key.public());
             edit(&mut change.to.keys);
             if change.to.keys == shown.keys {
                 return Ok(shown);
             }
+            ensure!(
+                shown.sequence <= signed + 1,
+                "the keys have changed {} times since this change was signed, so it may have run and been undone. \
+                 It was not signed again; see `stepwise keys list`",
+                shown.sequence - signed
+            );
+            signed = shown.sequence;
             change.signature = key.try_sign(&change.signed_bytes(&chain_id))?;
             let sent =
                 self.retry(async |client: Client| send(client.on_chain(chain_id), &change).await).await;
