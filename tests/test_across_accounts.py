@@ -150,9 +150,9 @@ def test_the_six_jobs_run_under_faults_and_equal_one_offline_run(devnet):
         [payer.result() for payer in payers]
         devnet.status_when("the jobs", lambda it: it["height"] > net.client.height and not it["overdue"])
 
-        treasury = net.ask("account", account="treasury")
-        assert treasury["balance"] == "0"
-        net.decide("pay_out", to="treasury", amount=treasury["owed"])
+        treasury, vault = net.ask("account", account="treasury"), net.ask("vault")
+        assert treasury["balance"] == treasury["owed"] == "0"
+        net.decide("pay_out", to="treasury", amount=vault["owed"])
         for kind in ["due", "expiry"]:
             for command in ["hold", "lift"]:
                 net.run("upgrade", command, "--kind", kind, "--key=net/operators")
@@ -189,8 +189,8 @@ def test_the_six_jobs_run_under_faults_and_equal_one_offline_run(devnet):
     expected = {(account, "EUR", "available"): euros(n) for account, n in kuna.items()}
     expected["merged", "EUR", "held"] = sum(map(euros, kuna_holds))
     assert {place: n for place, n in amounts.items() if n and place[1] in ["EUR", "HRK"]} == expected
-    rounding = amounts.pop(("treasury", "rounding", "down"), 0) - amounts.pop(
-        ("treasury", "rounding", "up"), 0
+    rounding = amounts.pop((vault["account"], "rounding", "down"), 0) - amounts.pop(
+        (vault["account"], "rounding", "up"), 0
     )
     assert rounding == (sum(kuna.values()) + sum(kuna_holds) - RATE * sum(expected.values())) * 10**5
 

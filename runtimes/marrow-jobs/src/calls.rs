@@ -2,7 +2,7 @@
 
 use crate::changeover::{self, EURO, KUNA};
 use crate::merges::{self, Merge};
-use crate::{CUT_OFF_MS, Records, TREASURY, charges, numbers};
+use crate::{CUT_OFF_MS, Records, TREASURY, VAULT, charges, numbers};
 use alloc::{string::String, vec, vec::Vec};
 use marrow_common::{AccountId, HoldId, calls::ReleaseHold};
 use marrow_v2::{AddCurrency, Code, Issue};
@@ -87,6 +87,7 @@ impl Call {
             Self::SetLimit(call) => call.prepare(places),
             Self::PayOut(call) => {
                 places.header(TREASURY);
+                places.header(VAULT);
                 places.header(&call.to);
                 Ok(())
             }

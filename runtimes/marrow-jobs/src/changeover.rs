@@ -1,9 +1,9 @@
-//! Turns every amount of kuna into euros at the fixed rate, and books the rounding to the treasury.
+//! Turns every amount of kuna into euros at the fixed rate, and books the rounding to the vault.
 //!
 //! The balance and each hold are rounded by themselves. From the cut-off on, no call may name kuna, and one that names
 //! euros first converts what it uses. Scheduled calls convert the rest.
 
-use crate::{Account, CUT_OFF_MS, Records, TREASURY, treasury};
+use crate::{Account, CUT_OFF_MS, Records, VAULT, vault};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrow_common::{Book, HoldId};
@@ -96,11 +96,11 @@ pub fn convert_price(ledger: &mut Ledger<Records>, id: &str, hold: HoldId) -> Re
     Records::store_hold(ledger, id, &key, &hold)
 }
 
-/// Adds to the treasury's totals, from which its rounding follows, and keeps both supplies right.
+/// Adds to the vault's totals, from which its rounding follows, and keeps both supplies right.
 fn book(ledger: &mut Ledger<Records>, Exchanged { kuna, euros }: Exchanged) -> Result<()> {
-    let mut treasury = treasury(ledger)?;
-    treasury.exchanged.add(kuna.0, euros.0)?;
-    ledger.set_header(TREASURY, &treasury)?;
+    let mut vault = vault(ledger)?;
+    vault.exchanged.add(kuna.0, euros.0)?;
+    ledger.set_header(VAULT, &vault)?;
     let (mut old, mut new) = (Currency::read(ledger, KUNA)?, Currency::read(ledger, EURO)?);
     (old.supply.0, new.supply.0) = (old.supply.0 - kuna.0, new.supply.0 + euros.0);
     ledger.set_setting(KUNA.as_bytes(), &old)?;

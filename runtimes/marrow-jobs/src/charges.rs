@@ -1,10 +1,10 @@
 //! A yearly fee on every balance as of a cut-off, and the sweep of small dormant balances.
 //!
 //! Whatever is first to touch an account after its time works the charge out, so the balance is still that of the
-//! cut-off. The money waits in the account's own header, and only the scheduled call writes to the treasury. So payments
+//! cut-off. The money waits in the account's own header, and only the scheduled call writes to the vault. So payments
 //! still run side by side, and the result is the same whichever comes first. Only the operators say who gets it then.
 
-use crate::{Account, CUT_OFF_MS, Records, TREASURY, account, treasury};
+use crate::{Account, CUT_OFF_MS, Records, TREASURY, VAULT, account, treasury, vault};
 use marrow_common::AccountId;
 use serde::Deserialize;
 use stepwise_sdk::{Cells, Integer, Ledger, Register, Result, Signer, require};
@@ -31,7 +31,7 @@ fn fee(account: &Account) -> u128 {
 /// An account is listed only if its call would move money.
 pub fn cells(id: &str, account: &Account, cells: &mut Cells) {
     if account.owed.0 > 0 {
-        cells.list(FEES, (account.fee_ms - YEAR_MS).to_be_bytes());
+        cells.list(FEES, account.fee_ms.saturating_sub(YEAR_MS).to_be_bytes());
     } else if id != TREASURY && is_small(account) {
         cells.list(DORMANCY, account.dormant_ms.to_be_bytes());
     } else if id != TREASURY && fee(account) > 0 {
@@ -62,13 +62,12 @@ pub fn collect(ledger: &mut Ledger<Records>, id: &str) -> Result<()> {
     let mut account = account(ledger, id)?;
     let owed = core::mem::take(&mut account.owed);
     ledger.set_header(id, &account)?;
-    let mut treasury = treasury(ledger)?;
-    // With no next cut-off, what the treasury owes never falls due.
-    (treasury.owed.0, treasury.fee_ms) = (treasury.owed.0 + owed.0, u64::MAX);
-    ledger.set_header(TREASURY, &treasury)
+    let mut vault = vault(ledger)?;
+    vault.owed.0 += owed.0;
+    ledger.set_header(VAULT, &vault)
 }
 
-/// Pays out cents that the treasury has collected. Only the operators can.
+/// Pays out cents that have been collected, and first any that the treasury still has. Only the operators can.
 #[derive(Deserialize)]
 pub struct PayOut {
     pub to: AccountId,
@@ -78,9 +77,14 @@ pub struct PayOut {
 impl PayOut {
     pub fn execute(self, ledger: &mut Ledger<Records>, signer: Signer) -> Result<()> {
         require(signer == Signer::Operators, "only the operators can pay out the fees")?;
-        let mut treasury = treasury(ledger)?;
-        treasury.owed.0 = treasury.owed.0.checked_sub(self.amount.0).ok_or("insufficient funds")?;
+        let (mut treasury, mut vault) = (treasury(ledger)?, vault(ledger)?);
+        let earlier = treasury.owed.0.min(self.amount.0);
+        treasury.owed.0 -= earlier;
+        vault.owed.0 = vault.owed.0.checked_sub(self.amount.0 - earlier).ok_or("insufficient funds")?;
         ledger.set_header(TREASURY, &treasury)?;
+        if earlier < self.amount.0 {
+            ledger.set_header(VAULT, &vault)?;
+        }
         let mut receiver = account(ledger, &self.to)?;
         receiver.money.original.available.0 += self.amount.0;
         ledger.set_header(&self.to, &receiver)

@@ -30,10 +30,10 @@ pub struct Account {
     pub fee_ms: u64,
     /// When it becomes dormant, unless its owner uses it first.
     pub dormant_ms: u64,
-    /// The cents that have left its balance, and that the treasury has yet to collect. In the treasury, those that
+    /// The cents that have left its balance, and that the vault has yet to collect. In the vault, those that
     /// the operators have yet to pay out.
     pub owed: Integer,
-    /// In the treasury, the totals of the changeover.
+    /// In the vault, the totals of the changeover.
     pub exchanged: Exchanged,
 }
 

@@ -15,18 +15,26 @@ mod queries;
 pub use layout::{Account, Records};
 
 use alloc::string::String;
-use marrow_common::rows::Row;
+use marrow_common::{Book, rows::Row};
 use marrow_v2::Currency;
 use marrow_v3::rows;
 use marrow_v4::{Hold, LayoutV4, registers};
-use stepwise_sdk::{Context, Imported, Ledger, Places, Record, Register, Result, Runtime, Signer, Upgrade};
+use stepwise_sdk::{Context, Imported, Ledger, Places, PublicKey, Record, Register, Result};
+use stepwise_sdk::{Runtime, Signer, Upgrade};
 
 #[cfg(feature = "module")]
 stepwise_sdk::export_runtime!(Jobs, converts);
 
-/// The account whose header keeps the fees, the dormant balances and the rounding. Any member may open it, so its owner
-/// can spend none of those.
+/// The jobs wait until this account exists. Any member may open it, so it collects nothing. It may still have what an
+/// earlier release of this module collected there.
 pub const TREASURY: &str = "treasury";
+
+/// The account whose header keeps the fees, the dormant balances and the rounding. Its postings tell of every other
+/// account's balance, so it is no member's. Its id has a byte more than any that a member can open or name.
+pub const VAULT: &str = concat!(
+    "vault___________________________________________________________",
+    "_________________________________________________________________",
+);
 
 /// The time of the changeover and of the first charges: the start of 2026.
 pub const CUT_OFF_MS: u64 = 1_767_225_600_000;
@@ -35,7 +43,7 @@ pub const CUT_OFF_MS: u64 = 1_767_225_600_000;
 pub struct Jobs;
 
 impl Runtime for Jobs {
-    const NAME: &str = "marrow-jobs-2";
+    const NAME: &str = "marrow-jobs-3";
     const NEEDS: &[Register] = &[registers::POSITION];
     const LONG_JOBS: &[Register] = &[changeover::SCHEDULE, merges::SCHEDULE];
     type Layout = Records;
@@ -99,4 +107,12 @@ fn account(ledger: &Ledger<Records>, id: &str) -> Result<Account> {
 
 fn treasury(ledger: &Ledger<Records>) -> Result<Account> {
     Ok(ledger.header(TREASURY)?.ok_or("the account `treasury` does not exist")?)
+}
+
+/// The vault's header, which the first charge creates. With no next cut-off, what it owes never falls due.
+fn vault(ledger: &Ledger<Records>) -> Result<Account> {
+    let nobody = PublicKey([0; 32]);
+    let empty = || Account { fee_ms: u64::MAX, ..Records::new_account(nobody) };
+    treasury(ledger)?;
+    Ok(ledger.header(VAULT)?.unwrap_or_else(empty))
 }

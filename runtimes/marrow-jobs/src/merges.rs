@@ -70,10 +70,10 @@ pub fn follow(ledger: &Ledger<Records>, mut id: String, hold: Option<HoldId>) ->
     Ok(id)
 }
 
-/// The account `id`, and then each that it has become part of.
-pub fn path(ledger: &Ledger<Records>, id: String) -> Result<Vec<(String, Account)>> {
+/// The account `id`, and then each that it has become part of, up to the `most`.
+pub fn path(ledger: &Ledger<Records>, id: String, most: usize) -> Result<Vec<(String, Account)>> {
     let (mut path, mut next) = (Vec::new(), Some(id));
-    while let Some(id) = next.filter(|id| AccountId::try_from(id.clone()).is_ok())
+    while let Some(id) = next.filter(|id| path.len() < most && AccountId::try_from(id.clone()).is_ok())
         && let Some(account) = ledger.header(&id)?
     {
         next = account.merged.as_ref().map(|merged| merged.into.clone());

@@ -1,6 +1,7 @@
-//! The queries of v4, which take any name of an account, and the one by which the node learns of those names.
+//! The queries of v4, which take any name of an account, the one by which the node learns of those names, and
+//! the operators' view of the vault.
 
-use crate::{Account, Records, calls, merges};
+use crate::{Account, Records, VAULT, calls, merges};
 use alloc::{string::String, vec::Vec};
 use marrow_common::queries::{AccountQuery, HoldQuery, page_size};
 use marrow_common::{AccountId, Book, HoldId};
@@ -12,6 +13,9 @@ use stepwise_sdk::{Integer, Ledger, Result, json};
 
 /// A page ends once its memos have this many bytes, as in earlier versions.
 const PAGE_MEMO_BYTES: usize = 32 << 10;
+
+/// The host allows 1,024 reads, and a number takes three. No call has followed a name past this many accounts.
+const REACH: usize = 1024 - 3;
 
 /// What anyone can read.
 #[derive(Deserialize)]
@@ -26,6 +30,8 @@ pub enum Query {
     Position(PositionQuery),
     /// The ids that a name has stood for, oldest first.
     AccountIds(String),
+    /// The vault's row. The node gives it to no member.
+    Vault {},
 }
 
 impl Query {
@@ -40,8 +46,14 @@ impl Query {
             Self::Accounts(it) => it.answer(ledger),
             Self::Position(it) => it.answer(ledger),
             Self::AccountIds(name) => {
-                let path = AccountId::try_from(name).map_or(Ok(Vec::new()), |name| path(ledger, &name))?;
+                let path = match AccountId::try_from(name) {
+                    Ok(name) => merges::path(ledger, calls::stored_id(ledger, &name)?, REACH)?,
+                    Err(_) => Vec::new(),
+                };
                 json::to_string(&Vec::from_iter(path.into_iter().map(|(id, _)| id)))
+            }
+            Self::Vault {} => {
+                json::to_string(&ledger.header(VAULT)?.as_ref().map(|it| Records::account_row(VAULT, it)))
             }
         }
     }
@@ -49,7 +61,7 @@ impl Query {
 
 /// The accounts that a name has stood for. Each may have some of its holds.
 fn path(ledger: &Ledger<Records>, name: &str) -> Result<Vec<(String, Account)>> {
-    merges::path(ledger, calls::stored_id(ledger, name)?)
+    merges::path(ledger, calls::stored_id(ledger, name)?, usize::MAX)
 }
 
 /// Asks for a page of the holds in all accounts that a name has stood for, in order of id.

@@ -61,9 +61,9 @@ fn the_result_is_the_same_whether_payments_or_scheduled_calls_come_first() {
             part.iter().for_each(|payment| call(&mut ledger, payment.clone()).unwrap());
             finish(&mut ledger);
         }
-        let treasury = ask(&ledger, "account", "treasury");
-        assert_eq!(treasury["owed"], (9 + 2 + 40).to_string());
-        assert_eq!(treasury["exchanged"], json!({"kuna": "70000", "euros": (1327 + 60 * 133).to_string()}));
+        let vault: Value = ledger.query(r#"{"vault": {}}"#).unwrap().parse().unwrap();
+        assert_eq!(vault["owed"], (9 + 2 + 40).to_string());
+        assert_eq!(vault["exchanged"], json!({"kuna": "70000", "euros": (1327 + 60 * 133).to_string()}));
         ledger.export().unwrap()
     }));
     assert!(exports.iter().all(|export| *export == exports[0]));

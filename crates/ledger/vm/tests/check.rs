@@ -232,7 +232,7 @@ fn shipped_modules_match_their_sums_and_are_named_as_their_files() {
         let code = shipped(path);
         assert_eq!(stepwise_types::Hash::of(&code).to_string(), sum);
         // Its file keeps the released name, but a module that declares changes from another needs its own.
-        let name = if path == "marrow-jobs" { "marrow-jobs-2" } else { path.trim_start_matches("faulty/") };
+        let name = if path == "marrow-jobs" { "marrow-jobs-3" } else { path.trim_start_matches("faulty/") };
         assert_eq!(check(&code).unwrap().name, name);
     }
 }

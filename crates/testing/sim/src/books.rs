@@ -32,9 +32,9 @@ pub enum Question {
     Holds { account: String, after: u64 },
 }
 
-/// Every account, by id.
+/// Every member's account, by id, and the charges that the vault has collected.
 #[derive(Clone, Default)]
-pub struct Books(pub(crate) BTreeMap<String, Account>);
+pub struct Books(pub(crate) BTreeMap<String, Account>, pub(crate) u64);
 
 #[derive(Clone, Default)]
 pub struct Account {
@@ -48,7 +48,7 @@ pub struct Account {
     pub years_charged: u64,
     /// When it becomes dormant, if that is after the first cut-off.
     pub dormant_ms: u64,
-    /// The charges that have left its balance, until the treasury collects them.
+    /// The charges that have left its balance, until the vault collects them.
     pub owed: u64,
     /// Its second name, if it is older than layout 5.
     pub number: Option<String>,

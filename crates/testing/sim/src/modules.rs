@@ -62,7 +62,7 @@ pub const V4_1: &[u8] = module!("marrow-v4.1");
 /// The next layout, which carries its schedule, and charges every account once.
 pub const V5: &[u8] = module!("marrow-jobs");
 
-/// The account that collects those charges.
+/// Those charges are collected only once this account exists.
 pub const TREASURY: &str = "treasury";
 
 /// Other rules on the layout of v2.

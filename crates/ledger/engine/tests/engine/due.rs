@@ -56,10 +56,10 @@ pub fn run(chain: &mut Chain, after_ms: u64, share: u64, calls: &[Value]) -> Vec
     block.body.governance.into_iter().filter_map(passed).collect()
 }
 
-/// What the treasury has collected, none of which its owner may spend.
+/// What has been collected, none of which the treasury's owner may spend.
 fn fees(chain: &Chain) -> Value {
     assert_eq!(chain.balance("treasury"), 0);
-    let row = chain.state.query(r#"{"account": {"account": "treasury"}}"#).unwrap();
+    let row = chain.state.query(r#"{"vault": {}}"#).unwrap();
     row.parse::<Value>().unwrap()["owed"].take()
 }
 
@@ -170,4 +170,17 @@ fn the_jobs_follow_their_release_and_collect_the_next_fees_for_the_operators() {
     assert_eq!(chain.state.trial().unwrap(), None);
     while !run(chain, 0, 60, &[]).is_empty() {}
     assert_eq!(fees(chain), "30");
+}
+
+#[test]
+fn the_operators_can_pay_out_what_an_earlier_release_collected_in_the_treasury() {
+    let accounts = [accounts(30, 0), vec![("treasury".into(), 0, vec![])]].concat();
+    let chain = &mut upgraded(&accounts, &["../released/0.9.0/marrow-jobs"]);
+    run(chain, 0, 0, &[]);
+    chain.prepare("marrow-jobs");
+    while !run(chain, 0, 60, &[]).is_empty() {}
+    assert_eq!(fees(chain), "29");
+    let pay_out = json!({"pay_out": {"to": "treasury", "amount": 30}});
+    assert_eq!(chain.decide(Action::Call(pay_out.to_string())), None);
+    assert_eq!(chain.balance("treasury"), 30);
 }

@@ -63,6 +63,43 @@ fn a_member_reads_its_own_account_by_its_new_number() {
 }
 
 #[test]
+fn no_charge_posts_to_a_members_account_but_the_one_that_it_charges() {
+    let accounts =
+        [accounts(9, 0), vec![("treasury".into(), 0, vec![]), ("small".into(), 7, vec![])]].concat();
+    let chain = &mut crate::due::upgraded(&accounts, &[]);
+    for currency in ["HRK", "EUR"] {
+        let add = json!({"add_currency": {"currency": currency, "decimals": 2, "issuer": member().public()}});
+        assert_eq!(chain.decide(stepwise_types::governance::Action::Call(add.to_string())), None);
+    }
+    chain.block(0, &[json!({"issue": {"currency": "HRK", "to": "a1", "amount": 5000}})]);
+    chain.prepare("marrow-jobs");
+    chain.sweep();
+    let before = chain.history.len();
+    while !crate::due::run(chain, 0, 60, &[]).is_empty() {}
+
+    let (state, mut schedules) = (&chain.state, std::collections::BTreeSet::new());
+    for (block, receipts, _) in &chain.history[before..] {
+        for call in state.calls_of(block.clone(), receipts.clone()).unwrap() {
+            let due = &call.call.parse::<Value>().unwrap()["due"];
+            schedules.insert(due["schedule"].as_str().unwrap().to_owned());
+            for posting in call.at(0, 0, 0).postings.unwrap() {
+                let is_members = state.is_member(&state.owner_of(&posting.account).unwrap().unwrap());
+                assert_eq!(
+                    is_members,
+                    due["account"] == posting.account,
+                    "{due} posts to {}",
+                    posting.account
+                );
+            }
+        }
+    }
+    assert_eq!(Vec::from_iter(schedules), ["changeover", "dormancy", "fees"]);
+    assert!(matches!(state.query_as(Some(member().public()), r#"{"vault": {}}"#), Err(QueryError::Private)));
+    let vault = state.query(r#"{"vault": {}}"#).unwrap().parse::<Value>().unwrap()["account"].take();
+    assert!(vault.as_str().unwrap().len() > 128, "a member could open it");
+}
+
+#[test]
 fn no_refusal_shows_which_closed_settings_exist() {
     // With another name for one field, the row of a currency is not known to be public.
     let (open, mut closed) = (code("marrow-v2"), code("marrow-v2").to_vec());

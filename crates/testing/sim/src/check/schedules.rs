@@ -48,7 +48,7 @@ pub fn run(books: &mut Books, entry: &Final) -> Result<()> {
         } else if has_treasury {
             *account = charged;
             let owed = std::mem::take(&mut account.owed);
-            books.0.entry(TREASURY.into()).and_modify(|treasury| treasury.owed += owed);
+            books.1 += owed;
         }
         if outcome == Outcome::Succeeded {
             books.forward(id, time_ms);
@@ -85,6 +85,11 @@ pub fn check(books: &Books, chain: &[Final]) -> Result<()> {
             row.parse::<Value>()?["owed"] == json!(owed),
             "block {height} leaves {row}, which owes {owed:?}"
         );
+    }
+    if *layout == 5 {
+        let vault = state.query(r#"{"vault": {}}"#)?.parse::<Value>()?;
+        let (collected, right) = (vault["owed"].as_str().unwrap_or("0"), books.1.to_string());
+        ensure!(collected == right, "block {height} leaves {collected} in the vault, not {right}");
     }
     for owner in BTreeSet::from_iter(books.0.values().map(|account| account.owner)) {
         let ask = |name: &str| {

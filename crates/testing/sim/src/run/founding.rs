@@ -93,7 +93,7 @@ fn draw_accounts(scenario: &Scenario, members: &[SecretKey], random: &mut ChaCha
             Account { owner: members[index % members.len()].public(), balance, holds, ..Account::default() },
         )
     };
-    Books((0..scenario.accounts).map(account).collect())
+    Books((0..scenario.accounts).map(account).collect(), 0)
 }
 
 fn import(books: &Books, empty: Tree) -> anyhow::Result<Tree> {
