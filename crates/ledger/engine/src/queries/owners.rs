@@ -34,14 +34,19 @@ impl State {
         self.owners()?.of(account)
     }
 
-    /// The ids that a name has stood for, oldest first, if the module answers the query `account_ids` for it.
-    pub fn account_ids(&self, name: &str) -> Result<Option<Vec<String>>, QueryError> {
-        match self.query(&serde_json::json!({"account_ids": name}).to_string()) {
-            Ok(ids) => Ok(serde_json::from_str(&ids).ok()),
-            // No call has yet been able to read a register that is being built.
-            Err(QueryError::Rejected(_) | QueryError::Building(_)) => Ok(None),
-            Err(error) => Err(error),
+    /// Whether the module answers [`Self::account_ids`].
+    pub fn has_aliases(&self) -> Result<bool, QueryError> {
+        match self.account_ids("") {
+            Err(QueryError::Rejected(_)) => Ok(false),
+            answer => answer.map(|_| true),
         }
+    }
+
+    /// The ids that a name has stood for, oldest first, as the module's query `account_ids` gives them.
+    pub fn account_ids(&self, name: &str) -> Result<Vec<String>, QueryError> {
+        let ids = self.query(&serde_json::json!({"account_ids": name}).to_string())?;
+        serde_json::from_str(&ids)
+            .map_err(|_| QueryError::Rejected("the answer is no list of ids".to_owned()))
     }
 
     /// The owner in a header's bytes, if the module with this hash can read them.

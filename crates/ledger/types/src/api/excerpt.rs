@@ -20,8 +20,9 @@ pub trait Accounts {
     /// The fields of a call that name accounts, as its module says. A signed call is one that some module can read.
     fn party_fields(&mut self, call: &Value, is_signed: bool) -> Result<PartyFields, Self::Error>;
 
-    /// The ids that a text has stood for as an alias, oldest first.
-    fn behind(&mut self, text: &str) -> Result<Vec<String>, Self::Error>;
+    /// The ids that a text has stood for as an alias, oldest first. The inner error says that they will never be known,
+    /// and stops only a reader whose account may be among them.
+    fn behind(&mut self, text: &str) -> Result<Result<Vec<String>, Self::Error>, Self::Error>;
 }
 
 impl FinalCall {
@@ -88,15 +89,23 @@ impl<'a> Parties<'a> {
     ) -> Result<Self, A::Error> {
         let posted = BTreeSet::from_iter(others.iter().map(String::as_str).chain(own.iter().copied()));
         let (mut aliases, mut undeclared) = (BTreeMap::new(), posted.clone());
-        let mut named = BTreeSet::new();
+        let (mut named, mut unknown) = (BTreeSet::new(), None);
         for name in fields.names_in(call) {
             if !posted.contains(name) {
-                let id = accounts.behind(name)?.into_iter().find(|id| posted.contains(id.as_str()));
-                aliases.extend(id.map(|id| (name.to_owned(), id)));
+                match accounts.behind(name)? {
+                    Ok(ids) => {
+                        let id = ids.into_iter().find(|id| posted.contains(id.as_str()));
+                        aliases.extend(id.map(|id| (name.to_owned(), id)));
+                    }
+                    Err(error) => unknown = Some(error),
+                }
             }
             let id = aliases.get(name).map_or(name, String::as_str);
             undeclared.remove(id);
             named.insert(id.to_owned());
+        }
+        if let Some(error) = unknown.filter(|_| !own.is_disjoint(&undeclared)) {
+            return Err(error);
         }
         let is_party = |id: &&str| named.contains(*id) || mentions(call, id);
         let is_bystander = !named.is_empty() && !own.iter().any(is_party);
@@ -208,12 +217,12 @@ mod tests {
             PartyFields::find(call, named).map(Option::unwrap)
         }
 
-        fn behind(&mut self, text: &str) -> Result<Vec<String>, Self::Error> {
-            Ok(match text {
+        fn behind(&mut self, text: &str) -> Result<Result<Vec<String>, Self::Error>, Self::Error> {
+            Ok(Ok(match text {
                 "my alias" => vec!["merged long ago".into(), "mine".into(), "third".into()],
                 "their alias" => vec!["third".into()],
                 _ => vec![],
-            })
+            }))
         }
     }
 

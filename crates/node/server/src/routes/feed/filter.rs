@@ -280,7 +280,15 @@ impl<'a> Filter<'a> {
         match call.narrow(self, self.subject.reader, is_signer) {
             Ok(()) => Ok(Ok(is_signer || call.postings.as_ref().is_some_and(|it| !it.is_empty()))),
             Err(QueryError::Fault(fault)) => Err(fault),
-            // The account may be a third party's, so it is not named.
+            // The account may be a third party's, so neither refusal names it.
+            Err(QueryError::Rejected(_)) => {
+                let detail = format!(
+                    "the module's query `account_ids` fails for a name in a call of block {}, so it cannot tell which part \
+                     of that call concerns this reader. The module needs an upgrade",
+                    call.height
+                );
+                Ok(Err(Problem::new(Cause::Pruned, detail)))
+            }
             Err(_) => {
                 let detail =
                     format!("a call in block {} names an account that is not converted yet", call.height);
@@ -309,11 +317,16 @@ impl Accounts for Filter<'_> {
         Ok(self.owners.party_fields(call, is_signed)?)
     }
 
-    fn behind(&mut self, text: &str) -> Result<Vec<String>, QueryError> {
+    fn behind(&mut self, text: &str) -> Result<Result<Vec<String>, QueryError>, QueryError> {
         if self.has_aliases.is_none() {
-            self.has_aliases = Some(self.state.account_ids("")?.is_some());
+            self.has_aliases = Some(self.state.has_aliases()?);
         }
-        let ids = if self.has_aliases == Some(true) { self.state.account_ids(text)? } else { None };
-        Ok(ids.unwrap_or_default())
+        if self.has_aliases == Some(false) {
+            return Ok(Ok(Vec::new()));
+        }
+        match self.state.account_ids(text) {
+            unknown @ Err(QueryError::Rejected(_)) => Ok(unknown),
+            answer => answer.map(Ok),
+        }
     }
 }

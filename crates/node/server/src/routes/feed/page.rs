@@ -348,6 +348,41 @@ mod tests {
         }
     }
 
+    /// What a payee reads of a payment to its number, once its account has gone through a long row of merges.
+    fn payment_before_many_merges(module: &str) -> [Result<Vec<FinalCall>, Problem>; 2] {
+        use stepwise_fixtures::ledger::accounts;
+        const MERGES: usize = 1100;
+        let mut chain = Chain::on_v2(&accounts(MERGES + 3, 0));
+        for module in ["marrow-v3", "marrow-v4", module] {
+            chain.prepare(module);
+            chain.sweep();
+        }
+        let row = chain.state.query(r#"{"account": {"account": "a2"}}"#).unwrap();
+        let number = row.parse::<serde_json::Value>().unwrap()["number"].take();
+        let leg = |to| json!({"from": "a0", "to": to, "amount": 7, "reference": "INV"});
+        chain.block(0, &[json!({"batch": {"transfers": [leg(number), leg(json!("a1"))]}})]);
+        let height = chain.state.height();
+        for at in 2..MERGES + 2 {
+            chain
+                .block(0, &[json!({"merge": {"account": format!("a{at}"), "into": format!("a{}", at + 1)}})]);
+        }
+        ["a2", "a1"].map(|account| read(&chain, height, 1, Some(account)))
+    }
+
+    #[test]
+    fn no_row_of_merges_hides_a_payment_to_a_number() {
+        for calls in payment_before_many_merges("marrow-jobs") {
+            assert_eq!(calls.unwrap()[0].references, ["INV"]);
+        }
+    }
+
+    #[test]
+    fn an_alias_that_the_module_cannot_follow_stops_only_the_reader_that_it_may_mean() {
+        let [payee, other] = payment_before_many_merges("../released/0.9.0/marrow-jobs");
+        assert!(payee.unwrap_err().is(Cause::Pruned));
+        assert_eq!(other.unwrap()[0].references, ["INV"]);
+    }
+
     #[test]
     #[should_panic(expected = "known issue: one parked account stops every feed")]
     fn known_issue_a_parked_account_holds_up_no_other_accounts_feed() {
