@@ -27,5 +27,4 @@ The state has only their ids, filed under the height `2 * expires - starts + 100
 | Refuse what would need too many tries | That member would shut out every bank with a signer of its own |
 | **Try 256 when a client sends a transaction whose nonce names no start** | Chosen. It works under protocols 4 and 5 too |
 
-**What remains.** With over 256 different lives from before protocol 6 still on record, a copy of one of the later ones runs again: `known_issue_a_payment_of_an_earlier_protocol_is_found_among_any_number_of_lives`. So does a copy that a pool already held when the first ran under protocol 5, or that a lying leader takes from its signer.
-All of that ends when the last of those payments expires.
+**Since 0.10.0** a node [refuses where it cannot know](../bugs/privacy/older-payment-ran-again.md), and blocks of protocol 7 search too.

@@ -11,7 +11,11 @@ use crate::{
     ledger::leading,
     records::{Changes, Filed},
 };
-use std::sync::{Arc, OnceLock};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 use stepwise_state::Tree;
 use stepwise_types::{
     Hash, Height, Outcome, Receipt, Transaction,
@@ -27,6 +31,9 @@ const LISTED_PER_EXPIRY: u64 = 4096;
 
 /// A search for a copy that is filed by id tries at most so many starts.
 pub const SEARCHED_STARTS: usize = 256;
+
+/// A state remembers the starts to try for so many expiries.
+const REMEMBERED_EXPIRIES: usize = 1024;
 
 /// The block in which a payment ran, and its outcome.
 type Ran = (Height, Outcome);
@@ -50,8 +57,17 @@ pub(crate) struct LongLives {
     expiring: Arc<[OnceLock<Option<Vec<u64>>>]>,
     /// Those of the state's own block.
     latest: Arc<[Receipt]>,
-    /// What [`Copies`] needs, once one was asked for.
-    kept_by_id: Arc<OnceLock<Vec<Height>>>,
+    /// Whether an earlier protocol has left any outcome that is filed by id.
+    has_any_by_id: bool,
+    /// What [`Copies`] has found out for each expiry.
+    older_starts: Arc<Mutex<BTreeMap<Height, Arc<OlderStarts>>>>,
+}
+
+/// The starts with which a payment of one expiry may be filed by id.
+struct OlderStarts {
+    listed: Vec<Height>,
+    /// False if there are too many to list, or if such an outcome may have been forgotten.
+    are_all: bool,
 }
 
 impl LongLives {
@@ -59,7 +75,14 @@ impl LongLives {
         let [first, last] = [1, 1 + EXPIRY_WINDOW].map(|ahead| kept_for_all_copies(height + ahead));
         let may_have_short_copy = Filed::ByIdentity.next_height(tree, first)?.is_some_and(|it| it <= last);
         let expiring = (0..=EXPIRY_WINDOW).filter(|_| may_have_short_copy).map(|_| OnceLock::new()).collect();
-        Ok(Self { may_have_short_copy, expiring, latest: latest.into(), kept_by_id: Arc::default() })
+        let has_any_by_id = Filed::ById.next_height(tree, 0)?.is_some();
+        Ok(Self {
+            may_have_short_copy,
+            expiring,
+            latest: latest.into(),
+            has_any_by_id,
+            older_starts: Arc::default(),
+        })
     }
 }
 
@@ -92,28 +115,61 @@ pub(crate) fn record(
 /// Finds the outcome of whichever long-lived copy of a transaction has run.
 pub struct Copies<'s> {
     state: &'s State,
-    /// The heights through which outcomes are filed by id. With an expiry, each gives one start.
-    kept_by_id: &'s [Height],
+    /// The last block that filed outcomes by id.
+    last_by_id: Option<Height>,
 }
 
 impl Copies<'_> {
     /// How the payment has ended, if a long-lived copy of it or a repeat has run and the state still knows.
     pub fn ran(&self, transaction: &Transaction) -> Result<Option<Ran>, Fault> {
-        let (state, expires) = (self.state, transaction.expires);
+        let state = self.state;
         if transaction.payment_key().is_some() {
             return state.paid(transaction);
         }
-        let filed = state.filed(transaction)?;
-        if filed.is_some()
-            || self.kept_by_id.is_empty()
-            || transaction.part.is_some()
-            || transaction.names_start(state.chain_id())
-        {
+        if let filed @ Some(_) = state.filed(transaction)? {
             return Ok(filed);
         }
-        let start = |through: &Height| kept_through(0, expires).checked_sub(*through);
-        let starts = self.kept_by_id.iter().filter_map(start).filter(|it| *it <= state.height().min(expires));
-        starts.filter_map(|starts| state.filed_by_id(transaction, starts).transpose()).next().transpose()
+        let Some(starts) = self.older_starts(transaction)? else { return Ok(None) };
+        starts
+            .listed
+            .iter()
+            .find_map(|starts| state.filed_by_id(transaction, *starts).transpose())
+            .transpose()
+    }
+
+    /// Whether the rules allow only one copy, and one of an earlier protocol may have run that [`Self::ran`] misses.
+    pub fn may_miss(&self, transaction: &Transaction) -> Result<bool, Fault> {
+        Ok(self.state.rules().has_one_payment_identity
+            && self.older_starts(transaction)?.is_some_and(|starts| !starts.are_all))
+    }
+
+    /// None if no earlier protocol can have run a copy.
+    fn older_starts(&self, transaction: &Transaction) -> Result<Option<Arc<OlderStarts>>, Fault> {
+        let (state, expires) = (self.state, transaction.expires);
+        let earliest = expires.saturating_sub(MAX_LIFE_BLOCKS);
+        let Some(latest) = self.last_by_id.map(|last| last.min(expires)).filter(|it| earliest <= *it) else {
+            return Ok(None);
+        };
+        if transaction.part.is_some() || transaction.names_start(state.chain_id()) {
+            return Ok(None);
+        }
+        let remembered = &state.long_lives.older_starts;
+        if let known @ Some(_) = remembered.lock().get(&expires) {
+            return Ok(known.cloned());
+        }
+        // With an expiry, each height through which outcomes are kept gives one start.
+        let [first, last] = [latest, earliest].map(|starts| kept_through(starts, expires));
+        let (mut listed, mut next) = (Vec::new(), Filed::ById.next_height(&state.tree, first)?);
+        while let Some(through) = next.filter(|it| *it <= last && listed.len() < SEARCHED_STARTS) {
+            listed.push(earliest + (last - through));
+            next = Filed::ById.next_height(&state.tree, through + 1)?;
+        }
+        let are_all = next.is_none_or(|through| through > last) && state.height() <= first;
+        let (starts, mut remembered) = (Arc::new(OlderStarts { listed, are_all }), remembered.lock());
+        if remembered.len() < REMEMBERED_EXPIRIES {
+            remembered.insert(expires, starts.clone());
+        }
+        Ok(Some(starts))
     }
 }
 
@@ -195,8 +251,14 @@ impl State {
         Ok(list.wait().as_ref().is_none_or(|names| names.binary_search(&leading(id)).is_ok()))
     }
 
-    /// Whether the transaction with this `id` has run, or a copy that bars it. Only reliable until it expires.
+    /// Whether the next block must leave out the transaction with this `id` as a repeat.
     pub(crate) fn try_has_run(&self, id: &Hash, transaction: &Transaction) -> Result<bool, Fault> {
+        let searches = self.long_lives.has_any_by_id && self.rules().keeps_payment_records;
+        Ok(self.is_on_record(id, transaction)? || searches && self.try_may_repeat_older(transaction)?)
+    }
+
+    /// Whether it has run, or a copy that is found without trying starts. Only reliable until it expires.
+    fn is_on_record(&self, id: &Hash, transaction: &Transaction) -> Result<bool, Fault> {
         if let Some(part) = transaction.part.as_ref().filter(|_| transaction.payment_key().is_some()) {
             return Ok(self.record_of(&part.envelope)?.is_some_and(|record| record.bars(part)));
         }
@@ -211,7 +273,7 @@ impl State {
 
     /// The same for a pool. One that cannot be looked up counts as run, so that it is never called expired.
     pub fn has_run(&self, id: &Hash, transaction: &Transaction) -> bool {
-        self.try_has_run(id, transaction).unwrap_or(true)
+        self.is_on_record(id, transaction).unwrap_or(true)
     }
 
     /// The receipts of this block's long-lived transactions, as their copies with no start would have had them.
@@ -219,19 +281,25 @@ impl State {
         &self.long_lives.latest
     }
 
-    /// Prepares to look for copies. It finds more than a block does, which cannot afford to try starts.
+    /// Prepares to look for copies.
     pub fn copies(&self) -> Result<Copies<'_>, Fault> {
-        if let Some(kept_by_id) = self.long_lives.kept_by_id.get() {
-            return Ok(Copies { state: self, kept_by_id });
+        let last_by_id = self.last_block_under(|it| it.has_long_lives && !it.has_one_payment_identity)?;
+        Ok(Copies { state: self, last_by_id })
+    }
+
+    /// Whether a copy of a transaction that has not expired may have run under an earlier protocol.
+    fn try_may_repeat_older(&self, transaction: &Transaction) -> Result<bool, Fault> {
+        if !self.long_lives.has_any_by_id || !self.rules().has_one_payment_identity {
+            return Ok(false);
         }
-        let (mut kept_by_id, mut from) = (Vec::new(), 0);
-        while kept_by_id.len() < SEARCHED_STARTS
-            && let Some(through) = Filed::ById.next_height(&self.tree, from)?
-        {
-            kept_by_id.push(through);
-            from = through + 1;
-        }
-        Ok(Copies { state: self, kept_by_id: self.long_lives.kept_by_id.get_or_init(|| kept_by_id) })
+        let copies = self.copies()?;
+        let Some(starts) = copies.older_starts(transaction)? else { return Ok(false) };
+        Ok(!starts.are_all || !starts.listed.is_empty() && copies.ran(transaction)?.is_some())
+    }
+
+    /// The same for a pool. One that cannot be looked up counts as such.
+    pub fn may_repeat_older(&self, transaction: &Transaction) -> bool {
+        self.try_may_repeat_older(transaction).unwrap_or(true)
     }
 
     /// How a payment has ended, if this state knows. It is `expired` if the transaction is long-lived and no long-lived
@@ -239,8 +307,10 @@ impl State {
     /// record shows every copy.
     pub fn ending_of(&self, transaction: &Transaction) -> Result<Option<TransactionStatus>, Fault> {
         let (id, expires) = (transaction.id(self.chain_id()), transaction.expires);
-        Ok(match self.copies()?.ran(transaction)? {
+        let copies = self.copies()?;
+        Ok(match copies.ran(transaction)? {
             Some((height, outcome)) => Some(TransactionStatus::ran(id, height, outcome)),
+            None if copies.may_miss(transaction)? => None,
             None if expires <= self.height() && self.has_record_for(transaction)? => {
                 Some(TransactionStatus::not_run(id, Fate::Expired))
             }

@@ -2,5 +2,6 @@
 
 pub(crate) mod links;
 pub(crate) mod owners;
+mod past_rules;
 pub(crate) mod privacy;
 pub(crate) mod proof;

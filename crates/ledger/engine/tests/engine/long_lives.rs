@@ -152,7 +152,68 @@ fn a_long_lived_payment_of_an_earlier_protocol_is_found_without_its_start() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: too many starts to try")]
-fn known_issue_a_payment_of_an_earlier_protocol_is_found_among_any_number_of_lives() {
-    assert!(finds_a_payment_of_protocol_5_among(SEARCHED_STARTS + 1), "known issue: too many starts to try");
+fn a_payment_of_an_earlier_protocol_is_found_among_any_number_of_lives() {
+    assert!(finds_a_payment_of_protocol_5_among(SEARCHED_STARTS + 1));
+}
+
+/// A chain that has left protocol 5, under which it ran one payment for each of so many starts, with one expiry.
+fn raised_after(starts: u64) -> (Chain, Vec<Transaction>) {
+    let mut chain = Chain::on_protocol(5, &accounts(2, 0));
+    chain.idle_until(starts);
+    let payments = Vec::from_iter((0..starts).map(|start| sign(&mut chain, start, starts + 90, 1)));
+    assert_eq!(offer(&mut chain, &Vec::from_iter(&payments)), payments.len());
+    chain.raise();
+    (chain, payments)
+}
+
+#[test]
+fn a_pool_takes_no_copy_of_a_payment_of_protocol_5_however_many_starts_it_may_have_had() {
+    for starts in [SEARCHED_STARTS, SEARCHED_STARTS + 9] {
+        let (mut chain, payments) = raised_after(starts as u64);
+        let copies = Vec::from_iter(payments.iter().map(|it| copy(&chain, it, Some(chain.state.height()))));
+        assert!(copies.iter().all(|copy| chain.state.may_repeat_older(copy)));
+
+        let new = sign(&mut chain, 0, payments[0].expires, 2);
+        assert_eq!(chain.state.may_repeat_older(&new), starts > SEARCHED_STARTS);
+        assert_eq!(chain.state.copies().unwrap().may_miss(&new).unwrap(), starts > SEARCHED_STARTS);
+        let enclosed = chain.enclose(None, &[transfer("a0", "a1", 2)]).remove(0);
+        assert!(!chain.state.may_repeat_older(&enclosed));
+    }
+}
+
+#[test]
+fn no_copy_of_a_payment_of_protocol_5_is_called_expired() {
+    for starts in [20, SEARCHED_STARTS + 9] {
+        let (mut chain, payments) = raised_after(starts as u64);
+        let copies =
+            [(&payments[0], 1), (&payments[starts - 1], 0)].map(|(of, at)| copy(&chain, of, Some(at)));
+        while chain.state.height() < 2 * payments[0].expires + 100 {
+            chain.block(0, &[]);
+            let mut endings = copies.iter().filter_map(|copy| chain.state.ending_of(copy).unwrap());
+            assert!(endings.all(|it| it.status == Fate::Succeeded), "at {}", chain.state.height());
+        }
+    }
+}
+
+/// How many copies of a payment of protocol 5 a block of this protocol takes from a leader that has no pool.
+fn copies_in_a_block_of(protocol: Protocol) -> usize {
+    let mut chain = Chain::on_protocol(5, &accounts(2, 0));
+    let payment = sign(&mut chain, 0, 90, 1);
+    assert_eq!(offer(&mut chain, &[&payment]), 1);
+    let height = motions::schedule(&mut chain, protocol, 4);
+    chain.idle_until(height - 1);
+    let copies = [None, Some(1)].map(|starts| copy(&chain, &payment, starts));
+    offer(&mut chain, &copies.each_ref())
+}
+
+#[test]
+fn no_block_holds_a_copy_of_a_payment_of_protocol_5() {
+    assert_eq!(copies_in_a_block_of(Protocol::newest()), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lying leader runs the copy")]
+fn known_issue_no_block_of_protocol_6_holds_a_copy_of_a_payment_of_protocol_5() {
+    let copies = copies_in_a_block_of(Protocol::numbered(6).unwrap());
+    assert_eq!(copies, 0, "known issue: a lying leader runs the copy");
 }

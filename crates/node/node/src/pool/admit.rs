@@ -18,6 +18,9 @@ use stepwise_types::{
 
 pub type Verdicts = Vec<Result<Hash, Refused>>;
 
+const MAY_HAVE_RUN: &str = "it cannot tell whether this payment ran with another start before protocol 6. Send a new \
+                            payment in an envelope, or with a nonce that names its start";
+
 /// What became of a client's transaction.
 #[derive(Clone)]
 pub enum Admission {
@@ -108,6 +111,11 @@ impl Owner {
             match self.copy_has_run(&copies, id, &checked) {
                 Ok(false) if !state.has_run_lately(&id, &checked) => {}
                 Ok(_) => return Decided(Ok(id)),
+                Err(fault) => return Decided(Err(self.life.refuse(fault).into())),
+            }
+            match copies.may_miss(&checked) {
+                Ok(false) => {}
+                Ok(true) => return Decided(Err(Refused::Early(MAY_HAVE_RUN.to_owned()))),
                 Err(fault) => return Decided(Err(self.life.refuse(fault).into())),
             }
             if let Some(void) = void.filter(|void| void.covers(&checked)) {

@@ -104,6 +104,7 @@ impl Owner {
         let expired = Vec::from_iter(expired.map(|checked| checked.id()));
 
         gone.extend(self.drop_unauthorized(&state));
+        gone.extend(self.drop_older_copies(&state));
         let mut statuses = self.statuses.lock();
         for long_lived in gone.iter().filter(|it| it.starts.is_some()) {
             if !statuses.has_run(&long_lived.id()) {
@@ -115,7 +116,7 @@ impl Owner {
         self.follow(state);
     }
 
-    /// Gives those calls with a payment id that a block has not run the outcome of their record, if it has one: that of
+    /// Gives those calls that a block has not run the outcome of their record, if it has one: that of
     /// a repeat, or the failure of a reused id. It gives their ids, and those that it could not look up.
     fn answer_from_records<'a>(
         &self,
@@ -147,6 +148,21 @@ impl Owner {
         self.queue.remove(state.height(), |checked| state.check_signer(checked).is_err())
     }
 
+    /// Whether the queue was filled under rules that let each copy of a payment run. No later block can add to those that did.
+    fn may_hold_older_copies(&self) -> bool {
+        self.state.as_ref().is_none_or(|level| !level.rules().has_one_payment_identity)
+    }
+
+    /// Drops what may have run with another start under an earlier protocol, and gives it that outcome if it is known.
+    fn drop_older_copies(&mut self, state: &State) -> Vec<Arc<Checked>> {
+        if !self.may_hold_older_copies() || !state.rules().has_one_payment_identity {
+            return Vec::new();
+        }
+        let gone = self.queue.remove(state.height(), |checked| state.may_repeat_older(checked));
+        self.answer_from_records(state, &[], gone.iter());
+        gone
+    }
+
     /// Finds the waiting transactions that need an item which cannot be converted, before they make their members late.
     ///
     /// Blocks take each member's oldest first, so those gather at the front of its queue.
@@ -176,7 +192,11 @@ impl Owner {
     /// so on that state no id is looked up.
     pub fn follows<'s>(&self, state: &'s State) -> impl Fn(&Checked) -> bool + use<'s> {
         let is_level = self.state.as_ref().is_some_and(|level| level.header() == state.header());
-        move |checked| if is_level { checked.expires > state.height() } else { can_follow(checked, state) }
+        let may_be_older_copy = self.may_hold_older_copies();
+        move |checked| match is_level {
+            true => checked.expires > state.height(),
+            false => can_follow(checked, state) && !(may_be_older_copy && state.may_repeat_older(checked)),
+        }
     }
 
     pub(super) fn empty(&mut self) {
@@ -206,6 +226,7 @@ impl Owner {
         self.messages.finalized(&state);
         let mut gone = self.queue.remove(state.height(), |checked| !can_follow(checked, &state));
         gone.extend(self.drop_unauthorized(&state));
+        gone.extend(self.drop_older_copies(&state));
         self.statuses.lock().settled(&gone, &[]);
         self.follow(state);
     }

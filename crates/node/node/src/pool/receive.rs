@@ -49,6 +49,7 @@ impl Owner {
         };
         for ((peer, label), checked) in origins.into_iter().zip(checked) {
             match checked {
+                Ok(checked) if head.state.may_repeat_older(&checked) => {}
                 Ok(checked) if is_checked || can_follow(&checked, finalized) => {
                     queue.insert_copy(peer, label, Arc::new(checked))
                 }

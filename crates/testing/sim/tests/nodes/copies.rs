@@ -1,8 +1,11 @@
 //! One payment that is signed with several starts, and sent to nodes that do not know of each other's copy.
 
 use stepwise_node::TransactionStatus;
-use stepwise_sim::cluster::{BALANCE, member, simulate, transfer};
-use stepwise_types::Transaction;
+use stepwise_sim::cluster::{BALANCE, member, simulate, simulate_on, transfer};
+use stepwise_types::{
+    Protocol, Transaction,
+    governance::{Action, ProtocolChange},
+};
 
 const ALL: [usize; 4] = [0, 1, 2, 3];
 
@@ -46,4 +49,30 @@ fn it_runs_once_and_every_copy_gets_that_outcome() {
             }
         });
     }
+}
+
+#[test]
+fn a_copy_that_a_pool_holds_across_the_raise_to_protocol_6_does_not_run() {
+    simulate_on(Protocol::numbered(5).unwrap(), 4, 1, async |cluster| {
+        cluster.reach(2, &ALL).await;
+        let (chain_id, now) = (cluster.genesis.chain_id(), cluster.height(0).unwrap());
+        let payment = cluster.sign(now + 90, transfer("a0", "a1", 1));
+        let copies = [Some(0), Some(1)]
+            .map(|starts| Transaction { starts, ..payment.clone() }.signed_by(&chain_id, &member()));
+
+        cluster.split(&[&[0, 1, 2], &[3]]);
+        for (index, copy) in [0, 3].into_iter().zip(&copies) {
+            cluster.node(index).submit(vec![copy.clone()]).await.remove(0).unwrap();
+        }
+        let (protocol, height) = (Protocol::numbered(6).unwrap(), now + 20);
+        cluster.decide(Action::Protocol(ProtocolChange { protocol, height, leave_behind: true })).await;
+        cluster.reach(height + 1, &[0, 1, 2]).await;
+        assert_eq!(cluster.node(0).serving().unwrap().system().protocols.current, protocol);
+        cluster.sim.heal();
+
+        cluster.reach(height + 30, &ALL).await;
+        assert_eq!(cluster.balance(3, "a1").await, Some(BALANCE + 1));
+        let [first, second] = copies.map(|copy| cluster.node(3).transaction(&copy.id(&chain_id)).unwrap());
+        assert_eq!(first, second);
+    });
 }

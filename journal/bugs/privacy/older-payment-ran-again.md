@@ -1,0 +1,20 @@
+# A payment from before protocol 6 ran again with another start (L7, L8)
+
+Both were known from reading. A model, testing 0.9.0 from outside, showed L8 with `pooled-copy-runs-again-after-the-raise`: a paused validator held the second copy across the raise, and the payee got 2,000 for 1,000.
+
+**Cause.** The state has only the ids of those payments, so a copy is found by trying starts. Only a client's request tried any. It tried the first 256 lives on record, whether or not they could be this payment's, and then took it for new.
+
+**Fix.**
+
+- The search covers only the starts that this expiry can have had before the raise. That alone finds the payment of L7's test, which has few.
+- If more than 256 are left, the node cannot know, and refuses with a retryable answer. `/v1/outcome` says `unknown`. It does so too once such an outcome may have been forgotten, where it said `expired` for a copy that had paid.
+- A pool searches its whole queue once, when it first follows a state of protocol 6 or later, and then each call that a peer forwards. A leader that builds ahead of that state searches what it offers.
+- Under protocol 7 a block that holds such a call is invalid, so a lying leader gains nothing.
+
+[The earlier decision](../../decisions/one-identity.md) rejected both the refusal and the search in blocks for their cost. A wrong answer is worse.
+
+**Tests.** The last five in `engine/tests/engine/long_lives.rs`, `a_payment_of_an_earlier_protocol_is_found_among_any_number_of_lives`, and `a_copy_that_a_pool_holds_across_the_raise_to_protocol_6_does_not_run`.
+
+**Cost.** Only while outcomes from before protocol 6 are on record, and only for calls outside envelopes whose nonce names no start. A member that left over 256 lives can shut those out until the outcomes are forgotten. Each takes up to 256 hashes and lookups in a block, which no weight charges. That was not timed.
+
+**What remains.** Protocol 6 is frozen, so under it a lying leader can still run a copy that the bank has signed: `known_issue_no_block_of_protocol_6_holds_a_copy_of_a_payment_of_protocol_5`. Below protocol 6, copies are different payments by the rules.
