@@ -1,8 +1,11 @@
-//! Who owned an account before an upgrade of protocol 4 or 5.
+//! Who owned an account under protocol 4 or 5.
 //!
-//! The state has no record of what those upgrades did to owners. Release 0.8.0 compared the states on both sides, and left
-//! its results in `owners/`. Without one, a node takes the word of the validators' trial, and without that it refuses.
+//! The state has no record of what those protocols' upgrades did to owners, and misses some calls. Release 0.8.0 compared
+//! the states on both sides of an upgrade, and left its results in `owners/`. Without one, a node trusts only the modules
+//! that it knows, and refuses the blocks up to any other.
 
+mod calls;
+mod modules;
 mod survey;
 
 pub use survey::EarlyUpgrades;
@@ -21,19 +24,19 @@ type Moved = BTreeMap<String, Option<PublicKey>>;
 pub struct Upgrades {
     /// By their heights.
     compared: BTreeMap<Height, Arc<Moved>>,
-    /// The latest one that may have moved any account.
+    /// The latest block in which an upgrade or a call may have moved any account.
     unknown: Option<Height>,
 }
 
 impl Upgrades {
     /// Refuses unless the owners before block `height` are known, and all later ones.
     pub fn are_known_from(&self, height: Height) -> Result<(), Problem> {
-        self.unknown.filter(|upgrade| height <= *upgrade).map_or(Ok(()), |upgrade| {
+        self.unknown.filter(|block| height <= *block).map_or(Ok(()), |block| {
             let detail = format!(
-                "it cannot tell who owned an account before the upgrade in block {upgrade}, which is older than protocol 6, \
-                 and for which it knows of no trial. Start at block {}, or ask another follower. This node's operator can \
-                 copy the files in owners/ from a node that ran that block on 0.8.0 or earlier",
-                upgrade + 1
+                "it cannot tell who owned an account up to block {block}, which is older than protocol 6 and may have changed \
+                 owners without a record. Start at block {}, or ask an operator for the account's earlier statement. For an \
+                 upgrade, this node's operator can copy the files in owners/ from a node that compared it on 0.8.0",
+                block + 1
             );
             Err(Problem::new(Cause::Pruned, detail))
         })

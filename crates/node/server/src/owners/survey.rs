@@ -2,13 +2,15 @@
 //!
 //! Only what one of those shows counts as known. A header or a file that is missing shows nothing.
 
-use super::{Moved, Upgrades};
+use super::{
+    Moved, Upgrades,
+    calls::{self, Reign},
+    modules::Conduct,
+};
 use parking_lot::Mutex;
-use serde_json::{Value, json};
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 use stepwise_chain::{Error, History, inherited_height, read_record};
 use stepwise_engine::{Ending, Fault, State};
-use stepwise_inspect::describe;
 use stepwise_state::OsDisk;
 use stepwise_types::{
     Hash, Header, Height, Layout, Phase,
@@ -36,8 +38,8 @@ pub struct EarlyUpgrades {
     files: Mutex<BTreeMap<u64, Comparison>>,
     /// The headers around those upgrades, as far as they have been found.
     headers: Mutex<BTreeMap<Height, Header>>,
-    /// Whether a module declares a change of owners.
-    declared: Mutex<BTreeMap<Hash, bool>>,
+    /// That of each module that has been looked at.
+    conducts: Mutex<BTreeMap<Hash, Conduct>>,
     /// With the hash of the state's block.
     latest: Mutex<Option<(Hash, Arc<Upgrades>)>>,
 }
@@ -84,6 +86,8 @@ impl Survey<'_> {
         let (state, mut compared, mut unknown) = (self.state, BTreeMap::new(), Vec::<Upgrade>::new());
         // The layouts of the upgrades that may have been enacted so far.
         let mut layouts = Vec::new();
+        let first = self.conduct(&state.genesis_document().code_hash)?;
+        let mut reigns = vec![Reign { from: 1, conduct: first, is_sure: true }];
         for (number, terms @ Upgrade { height, layout, mode, .. }) in decided_upgrades(state)? {
             let rules = state.system().protocols.at(height).rules().map_err(Fault::from)?;
             if rules.checks_owners && (mode != Mode::Return || unknown.is_empty()) {
@@ -94,8 +98,12 @@ impl Survey<'_> {
             let (file, is_shared) = (self.file(number), height <= self.shared_until);
             let by_file = matches!(file, Some(Comparison::NotEnacted) if is_shared).then_some(false);
             let is_enacted = self.is_enacted(number, &terms, header.as_ref())?.or(by_file);
+            if is_enacted == Some(false) {
+                continue;
+            }
+            let conduct = self.conduct(&terms.code_hash)?;
+            reigns.push(Reign { from: height, conduct, is_sure: is_enacted.is_some() });
             match file {
-                _ if is_enacted == Some(false) => continue,
                 _ if mode == Mode::Return && is_enacted.is_some() => {
                     unknown.retain(|undone| undone.layout <= layout);
                     layouts.retain(|undone| *undone <= layout);
@@ -105,7 +113,10 @@ impl Survey<'_> {
                     compared.insert(height, moved);
                 }
                 Some(Comparison::Unusable) => unknown.push(terms),
-                _ if self.is_vouched(&terms, &layouts)? => {}
+                // A trial tries no item that is written after it, so its word is not enough.
+                _ if conduct != Conduct::KeepsOwners => unknown.push(terms),
+                _ if !terms.skip_trial
+                    && terms.gets_full_trial(self.may_be_in_migration(&terms, &layouts)?) => {}
                 // 0.7.0 compared nothing, and its members must keep the history that 0.8.0 gave them.
                 _ if !rules.lists_changes_of_owner
                     && height <= inherited_height(&self.known.dir, state.chain_id()) => {}
@@ -117,7 +128,8 @@ impl Survey<'_> {
         if let Some(latest) = &state.system().migration {
             unknown.retain(|it| latest.enacted_at <= it.height || it.layout <= latest.from.min(latest.to));
         }
-        Ok(Upgrades { compared, unknown: unknown.iter().map(|it| it.height).max() })
+        let by_call = calls::last_unlisted(state, &reigns)?;
+        Ok(Upgrades { compared, unknown: unknown.iter().map(|it| it.height).chain(by_call).max() })
     }
 
     /// Whether an upgrade was enacted, if the state or the `header` of its block shows that.
@@ -145,18 +157,13 @@ impl Survey<'_> {
         })
     }
 
-    /// Whether validators would have objected if the upgrade had changed an owner in their trial.
-    fn is_vouched(&self, terms: &Upgrade, earlier: &[Layout]) -> Result<bool, Fault> {
-        if terms.skip_trial || !terms.gets_full_trial(self.may_be_in_migration(terms, earlier)?) {
-            return Ok(false);
-        } else if let Some(declares) = self.known.declared.lock().get(&terms.code_hash) {
-            return Ok(!declares);
+    fn conduct(&self, code: &Hash) -> Result<Conduct, Fault> {
+        if let Some(known) = self.known.conducts.lock().get(code) {
+            return Ok(*known);
         }
-        // No module is ever removed, so one that is absent never ran.
-        let Some(code) = self.state.code(&terms.code_hash)? else { return Ok(true) };
-        let declares = describe(&code).ok().flatten().is_some_and(|it| declares_new_owners(&json!(it)));
-        self.known.declared.lock().insert(terms.code_hash, declares);
-        Ok(!declares)
+        let conduct = Conduct::of(self.state, code)?;
+        self.known.conducts.lock().extend(conduct.map(|it| (*code, it)));
+        Ok(conduct.unwrap_or(Conduct::KeepsOwners))
     }
 
     /// Whether a migration may have been open just before an upgrade, which follows those to the `earlier` layouts.
@@ -215,27 +222,4 @@ fn decided_upgrades(state: &State) -> Result<Vec<(u64, Upgrade)>, Error> {
     }
     upgrades.pop_if(|(_, pending)| state.height() < pending.height);
     Ok(upgrades)
-}
-
-/// Whether a module's description declares a conversion rule, or accepts a difference, for a field whose name ends in `owner`.
-fn declares_new_owners(description: &Value) -> bool {
-    ["conversion", "changes"]
-        .iter()
-        .any(|part| description["expectations"][part].to_string().contains("owner\""))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use stepwise_fixtures::ledger::code;
-
-    #[test]
-    fn only_a_module_that_says_so_declares_new_owners() {
-        for name in ["marrow-v2", "marrow-v2.1", "marrow-v3", "marrow-v4", "marrow-v4.1", "marrow-jobs"] {
-            let mut description = json!(describe(&code(name)).unwrap().unwrap());
-            assert!(!declares_new_owners(&description), "{name}");
-            *description.pointer_mut("/expectations/changes").unwrap() = json!({"accept": ["header.owner"]});
-            assert!(declares_new_owners(&description));
-        }
-    }
 }

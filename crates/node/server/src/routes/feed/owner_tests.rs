@@ -137,7 +137,7 @@ impl Node {
 
     fn assert_heir_gets_no_history(&self) {
         let page = self.page((heir(), None), 1, false);
-        assert!(!page.is_ok_and(|(postings, _)| postings > 0), "known issue: the heir gets the history");
+        assert!(!page.is_ok_and(|(postings, _)| postings > 0), "the heir gets the history");
     }
 
     /// Checks that block `height` has given `a2` from the bank to the heir.
@@ -407,8 +407,7 @@ fn under_protocol_4_an_untried_module_of_this_release_gives_no_history_away() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the heir gets the history")]
-fn known_issue_under_protocol_4_a_call_does_not_give_an_accounts_history_away() {
+fn under_protocol_4_a_call_does_not_give_an_accounts_history_away() {
     let mut node = Node::of(Chain::on_protocol(4, &accounts(3, 0)));
     node.enact("marrow-v2-correction", Mode::Final, false);
     node.chain.sweep();
@@ -418,13 +417,53 @@ fn known_issue_under_protocol_4_a_call_does_not_give_an_accounts_history_away() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: the heir gets the history")]
-fn known_issue_under_protocol_5_a_tried_upgrade_does_not_give_an_accounts_history_away() {
+fn under_protocol_5_a_tried_upgrade_does_not_give_an_accounts_history_away() {
     let mut node = Node::on_protocol_5();
     node.enact("faulty/marrow-v2-swap-owner", Mode::Final, false);
     node.chain.sweep();
     node.chain.raise();
     node.assert_heir_gets_no_history();
+}
+
+#[test]
+fn under_protocol_5_a_call_in_the_block_that_stops_a_correction_gives_no_history_away() {
+    let mut node = Node::on_protocol_5();
+    node.correction(bank());
+    let actions = [Action::StopCorrection, Action::Call(node.giving("a2", heir()))];
+    let messages = actions.map(|action| approvals(&node.chain.motion(action), 0..3)).concat();
+    assert_eq!(node.chain.govern(messages), 6);
+    assert_eq!(node.chain.state.owner_of("a2").unwrap(), Some(heir()));
+    node.assert_heir_gets_no_history();
+}
+
+#[test]
+fn an_unknown_module_closes_only_the_blocks_in_which_it_can_have_moved_an_account_unseen() {
+    for (protocol, module, is_closed) in [
+        (4, "marrow-v2", false),
+        (4, "faulty/marrow-v2-swap-owner", true),
+        (5, "faulty/marrow-v2-swap-owner", false),
+    ] {
+        let mut node = Node::of(Chain::on_protocol(protocol, &accounts(3, 0)));
+        let height = node.enact(module, Mode::Final, false);
+        node.chain.sweep();
+        node.chain.raise();
+        assert_eq!(node.page((bank(), None), 1, false).is_ok(), module == "marrow-v2");
+        let later = node.page((bank(), None), height + 1, false);
+        assert_eq!(
+            later.err().map(|it| it.is(Cause::Pruned)),
+            is_closed.then_some(true),
+            "{protocol} {module}"
+        );
+        assert!(node.page((bank(), None), node.chain.state.height(), false).is_ok());
+    }
+}
+
+#[test]
+fn under_protocol_5_a_module_whose_headers_are_not_known_closes_its_blocks() {
+    let mut chain = Chain::of_code_on(5, &[code("../released/marrow-v2"), b"\0\x02\x01x".into()].concat());
+    chain.block(0, &[json!({"open": {"account": "a1"}}), json!({"open": {"account": "a2"}})]);
+    let node = Node::of(chain);
+    assert!(node.page((bank(), None), 2, false).unwrap_err().is(Cause::Pruned));
 }
 
 #[test]
