@@ -7,7 +7,7 @@ use std::{
     num::NonZeroU32,
 };
 use stepwise_chain::Retention;
-use stepwise_types::PublicKey;
+use stepwise_types::{PublicKey, limits::EXPIRY_WINDOW};
 
 /// The content of `config.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +91,18 @@ impl Config {
     }
 }
 
+impl Config {
+    /// How much history the node keeps. Only a block's body tells which of its outcomes a member may see, so a node that
+    /// serves members keeps whole every block whose outcomes it promises.
+    pub(crate) fn retention(&self) -> Retention {
+        let for_members = if self.tls_api.is_some() { EXPIRY_WINDOW } else { 0 };
+        Retention {
+            max_bytes: self.history_gib.saturating_mul(1 << 30),
+            min_blocks: Retention::default().min_blocks + for_members,
+        }
+    }
+}
+
 impl Default for Config {
     fn default() -> Self {
         Self {
@@ -116,5 +128,17 @@ impl Default for Config {
             access_log_mib: None,
             peers: BTreeMap::new(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_serves_members_keeps_whole_the_blocks_whose_outcomes_it_keeps() {
+        let plain = Config { history_gib: 0, ..Config::default() };
+        let for_members = Config { tls_api: Some(plain.api), ..plain.clone() };
+        assert_eq!([plain, for_members].map(|it| it.retention().min_blocks), [16, 116]);
     }
 }

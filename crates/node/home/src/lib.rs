@@ -26,7 +26,7 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
-use stepwise_chain::{Data, Disks, HistoryArchive, Options, Retention, Snapshot, Storage};
+use stepwise_chain::{Data, Disks, HistoryArchive, Options, Snapshot, Storage};
 use stepwise_engine::Runtimes;
 use stepwise_signer::Keys;
 use stepwise_state::{Disk, OsDisk};
@@ -219,10 +219,7 @@ impl Home {
             disks: Disks::at(&self.dir).map_err(at(&self.dir))?,
             runtimes: Runtimes::default(),
             options: Options {
-                retention: Retention {
-                    max_bytes: self.config.history_gib.saturating_mul(1 << 30),
-                    ..Retention::default()
-                },
+                retention: self.config.retention(),
                 snapshots,
                 history_archive: objects.transpose().map_err(at(&self.dir))?.map(HistoryArchive::new),
                 staging_bytes: self.config.staging_gib.map(|gib| gib.saturating_mul(1 << 30)),
