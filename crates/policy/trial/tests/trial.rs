@@ -633,8 +633,8 @@ fn a_validator_that_is_behind_is_not_ready_and_takes_its_word_back_before_the_lo
     assert!(trial.coverage().has_every_call());
 }
 
-#[test]
-fn a_late_block_has_its_rare_calls_compared_at_once_and_the_rest_in_idle_time() {
+/// A trial that has just ended a late block, whose second transfer shows a difference.
+fn after_a_late_block() -> (Chain, Trial) {
     let mut chain = Chain::new(&[("a0".to_owned(), 50_000, vec![]), ("a1".to_owned(), 0, vec![])]);
     assert_eq!(chain.decide(Action::BlockWeight(400_000_000)), None);
     let mut trial = begin(&mut chain, "faulty/marrow-v2-mint");
@@ -649,6 +649,23 @@ fn a_late_block_has_its_rare_calls_compared_at_once_and_the_rest_in_idle_time() 
     while trial.coverage().blocks == 0 {
         trial.shadow_some().unwrap();
     }
+    (chain, trial)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a late validator is ready on a sample of the common calls")]
+fn known_issue_a_validator_that_has_put_off_a_wrong_call_is_not_ready() {
+    let (chain, trial) = after_a_late_block();
+    let report = notice::report(&chain.state, trial.log(), false);
+    assert!(
+        report != Report::Ready,
+        "known issue: a late validator is ready on a sample of the common calls"
+    );
+}
+
+#[test]
+fn a_late_block_has_its_rare_calls_compared_at_once_and_the_rest_in_idle_time() {
+    let (_, mut trial) = after_a_late_block();
     // Those are the hold and every other transfer.
     let TrialCoverage { calls, uncompared_calls, findings, .. } = trial.coverage();
     assert_eq!([calls, uncompared_calls, findings], [151, 149, 0]);
