@@ -139,8 +139,14 @@ impl State {
         let (height, layout) = (self.height() + 1, self.runtimes.compile(code)?.manifest().layout);
         let upgrade = Upgrade::new(Hash::of(code), height, layout);
         system.pending = Some(self.pending(upgrade, Some(system.layout)));
-        system.enact_code(height, 1);
         let hashes = Vec::from_iter(converters.iter().map(|code| Hash::of(code)));
+        // The layout's first module declares its registers, and each repair joins it.
+        let first = self.runtimes.compile(converters.first().map_or(code, Vec::as_slice))?;
+        system.catalog.pending = Defined::by(first.hash(), first.manifest());
+        if !system.catalog.pending.registers.is_empty() {
+            system.catalog.pending.modules.extend(hashes.iter().skip(1));
+        }
+        system.enact_code(height, 1);
         if let Some(migration) = system.open_migration_mut() {
             let ownership = &mut migration.ownership;
             if !ownership.checked.is_empty() {
