@@ -709,17 +709,13 @@ fn authorize_code(chain: &mut Chain, code: Vec<u8>, layout: u16) -> Trial {
 
 #[test]
 fn a_call_that_reads_a_new_register_is_compared_with_its_count_at_that_call() {
-    let depot = |name| {
-        std::fs::read(format!("{}/../../testing/fixtures/depot/{name}.wasm", env!("CARGO_MANIFEST_DIR")))
-            .unwrap()
-    };
-    let open = |at: usize| json!({"open": {"account": format!("a{at}"), "country": "DE"}});
+    let open = |at: usize| json!({"enrol": {"account": format!("a{at}"), "country": "DE"}});
     let limit = || json!({"set_limit": {"account": "a1", "limit": "5"}});
     // The module drops the limit once the owner has over 20 accounts.
     for blocks in [vec![vec![open(20), limit()]], vec![vec![open(20)], vec![limit()]]] {
-        let mut chain = Chain::of_code(&depot("depot"));
+        let mut chain = Chain::of_code(&code("faulty/depot"));
         chain.block(0, &Vec::from_iter((0..20).map(open)));
-        let mut trial = authorize_code(&mut chain, depot("depot-2-waits"), 2);
+        let mut trial = authorize_code(&mut chain, code("faulty/depot-2-waits"), 2);
         shadow(&mut trial, &mut chain, &[limit()]);
         let TrialCoverage { calls, skipped_calls, uncompared_calls, findings, .. } = trial.coverage();
         assert_eq!([calls, skipped_calls, uncompared_calls, findings], [1, 0, 0, 0]);

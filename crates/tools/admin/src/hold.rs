@@ -2,9 +2,8 @@
 //! nothing, so the name is first tried on the running code.
 
 use anyhow::{Context, Result, bail, ensure};
-use serde_json::json;
 use stepwise_client::{Client, Nodes, Verifier, governance, served_genesis};
-use stepwise_engine::DUE_KIND;
+use stepwise_offline::{is_scheduled_kind, unknown_call};
 use stepwise_types::{Hash, api::Governance};
 use stepwise_vm::Runtime;
 
@@ -14,8 +13,7 @@ const QUERY: &str = r#"{"account": {"account": "-"}}"#;
 /// Fails unless a hold on this kind would keep every such call out.
 pub async fn check_holdable(nodes: &Nodes, kind: &str) -> Result<()> {
     let code = running_code(nodes).await.context("cannot check the kind; --any-kind skips that")?;
-    // The host gives scheduled calls their kinds.
-    if code.manifest().registers.iter().any(|it| it.is_due() && [DUE_KIND, it.name()].contains(&kind)) {
+    if is_scheduled_kind(&code, kind) {
         return Ok(());
     }
     check_kind(&code, kind)?;
@@ -30,10 +28,8 @@ async fn running_code(nodes: &Nodes) -> Result<Runtime> {
     verifier.runtimes().get(&proven.header.code_hash).context("the proof holds no code")
 }
 
-/// The SDK refuses an empty call of any kind, but calls only one that it lacks an unknown name.
 fn check_kind(code: &Runtime, kind: &str) -> Result<()> {
-    let refusal = code.instance()?.prepare(&json!({ kind: {} }).to_string())?.result.err();
-    if let Some(reason) = refusal.map(|it| it.to_string()).filter(|it| it.contains("unknown name")) {
+    if let Some(reason) = unknown_call(code, kind)? {
         bail!(
             "this would suspend nothing, since the running code has no such call ({reason}). To suspend a kind that an upgrade \
              will add, give --any-kind"

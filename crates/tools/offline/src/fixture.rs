@@ -43,6 +43,17 @@ pub fn faulty(name: &str) -> Vec<u8> {
     module(&format!("faulty/marrow-v2-{name}"))
 }
 
+/// One of the modules for tests, such as those of `runtimes/depot`.
+pub fn faulty_module(name: &str) -> Vec<u8> {
+    module(&format!("faulty/{name}"))
+}
+
+/// The row of an account of `runtimes/depot`.
+pub fn depot_account(id: &str, country: &str) -> serde_json::Value {
+    let owner = key(1).public();
+    serde_json::json!({"account": id, "owner": owner, "cash": "1000000", "shares": "1000", "country": country})
+}
+
 /// A module that the SDK of an earlier release built.
 pub fn older_module(name: &str) -> Vec<u8> {
     fs::read(format!("{}/fixtures/{name}.wasm", env!("CARGO_MANIFEST_DIR"))).unwrap()
@@ -89,6 +100,21 @@ impl Ledger {
         let imported = import(&file, &path, &Default::default());
         assert_eq!(path.exists(), imported.is_ok(), "a failed import leaves nothing behind");
         imported.map(|_| Self { root, path })
+    }
+
+    /// The same for any module.
+    pub fn import_for(code: &[u8], rows: &str) -> Result<Self, crate::Error> {
+        let root = tempfile::tempdir().unwrap();
+        let (file, path) = (root.path().join("rows"), root.path().join("genesis"));
+        fs::write(&file, rows).unwrap();
+        crate::import_for((code, &Default::default()), &file, &path, &Default::default())?;
+        Ok(Self { root, path })
+    }
+
+    /// These rows under one of the modules for tests.
+    pub fn of_rows(name: &str, rows: &[serde_json::Value]) -> Self {
+        let lines = String::from_iter(rows.iter().map(|row| format!("{row}\n")));
+        Self::import_for(&faulty_module(name), &lines).unwrap()
     }
 
     pub fn state(&self) -> State {
@@ -185,7 +211,12 @@ impl Chain {
         let empty = writer.store().empty();
         crate::genesis::finish(writer, empty, crate::genesis::Carried::from(&members.state(), &[]), code)
             .unwrap();
-        Self { is_quiet: true, ..Self::on(Ledger { root, path }, Options::default(), params(BLOCK_TIME)) }
+        Self::quiet_on(Ledger { root, path })
+    }
+
+    /// A quiet chain on any ledger.
+    pub fn quiet_on(ledger: Ledger) -> Self {
+        Self { is_quiet: true, ..Self::on(ledger, Options::default(), params(BLOCK_TIME)) }
     }
 
     /// As 0.4.0 founds one.
@@ -257,8 +288,9 @@ impl Chain {
         let disks = Disks::at(&ledger.root.path().join("node")).unwrap();
         let data = Data::open(disks, &genesis, crate::runtimes(), options).unwrap();
         let state = data.found(&snapshot).unwrap();
-        // A ledger without accounts gets no traffic, so any sample will do.
-        let sampled = if state.tree().totals(Range::Headers).items == 0 {
+        // Only Marrow's accounts get traffic, so any sample will do for the others.
+        let is_marrow = state.system().code_hash == Hash::of(crate::MARROW_V1);
+        let sampled = if !is_marrow || state.tree().totals(Range::Headers).items == 0 {
             self::ledger().state()
         } else {
             state.clone()

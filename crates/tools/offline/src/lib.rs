@@ -42,6 +42,7 @@ pub use genesis::{
         },
         read_rows,
     },
+    kinds::{is_scheduled_kind, unknown_call},
     staging::Staging,
     successor::{Successor, SuccessorOptions, from_snapshot},
 };

@@ -72,7 +72,7 @@ pub fn export(Export { snapshot, format, uncorrected }: Export, output: Output) 
     let lacked = stepwise_offline::export_snapshot(&snapshot, format, uncorrected, unbuffered)?;
     if !lacked.is_empty() {
         eprintln!(
-            "The rows lack {}. `genesis import` takes them only with --drop.",
+            "The rows lack {}. `genesis import` refuses them until you allow that.",
             text::plain(&lacked.join("; "))
         );
     }

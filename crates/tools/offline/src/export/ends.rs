@@ -50,15 +50,7 @@ pub struct Ends<'a> {
 
 impl<'a> Ends<'a> {
     pub fn new(out: Pieces<'a>, format: Format, lacked: &[Dropped]) -> Self {
-        let bit = |kind| 1 << LACKED.iter().position(|it| it == kind).expect("only holds have a row");
-        Self {
-            out,
-            format,
-            rows: 0,
-            held: Vec::new(),
-            rank: Rank::default(),
-            blanks: lacked.iter().map(bit).sum(),
-        }
+        Self { out, format, rows: 0, held: Vec::new(), rank: Rank::default(), blanks: bits(lacked) }
     }
 
     pub fn add(&mut self, row: &[u8], rank: Rank) -> io::Result<()> {
@@ -95,6 +87,10 @@ impl<'a> Ends<'a> {
     }
 }
 
+fn bits(lacked: &[Dropped]) -> usize {
+    LACKED.iter().enumerate().filter(|(_, kind)| lacked.contains(kind)).map(|(bit, _)| 1 << bit).sum()
+}
+
 fn blank_and_mark(format: Format) -> [char; 2] {
     if format == Format::Csv { ['\t', ' '] } else { [' ', '\t'] }
 }
@@ -126,6 +122,11 @@ impl Found {
             ONLY => Self { firsts: 1, lasts: 1, lacked },
             _ => Self::default(),
         }
+    }
+
+    /// Adds kinds that a row names.
+    pub fn note(&mut self, lacked: &[Dropped]) {
+        self.lacked |= bits(lacked);
     }
 
     pub fn add(&mut self, other: Self) {

@@ -26,10 +26,9 @@ impl<'a> Members<'a> {
         Self { state, others: Mutex::default() }
     }
 
-    /// Notes the owner in an exported row. No text can pass for that field, since its quotes would be escaped.
-    pub fn note(&self, row: &str) {
-        let owner = || row.split_once(r#""owner":""#)?.1.split_once('"')?.0.parse().ok();
-        if let Some(other) = owner().filter(|owner| !self.state.is_member(owner)) {
+    /// Notes an account's owner.
+    pub fn note(&self, owner: Option<PublicKey>) {
+        if let Some(other) = owner.filter(|owner| !self.state.is_member(owner)) {
             self.others.lock().insert(other);
         }
     }

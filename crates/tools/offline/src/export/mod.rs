@@ -2,9 +2,12 @@
 
 pub(crate) mod balances;
 pub(crate) mod ends;
-pub(crate) mod held;
 pub(crate) mod members;
+pub(crate) mod notes;
+mod round_trip;
 pub(crate) mod sheet;
+#[cfg(test)]
+mod tests;
 mod unfinished;
 
 use crate::{
@@ -19,6 +22,7 @@ use crate::{
     migrate::registers::Recount,
 };
 use ends::{Ends, Rank};
+use notes::{Lack, Note};
 use std::{
     fs::{File, Permissions},
     io::Write,
@@ -48,7 +52,7 @@ pub enum Format {
 }
 
 /// Exports a snapshot to a file, a pipe or a terminal. It is no error if the reader stops early, as `head` does.
-/// It names each decision of the operators that the rows lack, and marks them so that an import knows.
+/// It names each decision of the operators and the records that the rows lack, and notes them so that an import knows.
 pub fn export_snapshot(
     snapshot: &Path,
     format: Format,
@@ -57,9 +61,13 @@ pub fn export_snapshot(
 ) -> Result<Vec<String>, Error> {
     let snapshot = Snapshot::open(snapshot, crate::runtimes())?;
     uncorrected.check(snapshot.state())?;
-    let (kinds, names) =
+    let (kinds, mut names) =
         crate::genesis::dropped::lacked(snapshot.state(), None, &[crate::Dropped::PaymentIds]);
-    write_privately(file, |out| export_lacking(snapshot.state(), format, &kinds, out).map(drop))?;
+    write_privately(file, |out| {
+        let (_, records) = export_lacking(snapshot.state(), format, &kinds, out)?;
+        names.extend(records.map(|loss| format!("some records, since {loss}")));
+        Ok(())
+    })?;
     Ok(names)
 }
 
@@ -76,22 +84,23 @@ fn write_privately(file: File, write: impl FnOnce(&mut dyn Write) -> Result<(), 
     exported.err().filter(|error| !error.is_closed_pipe()).map_or(Ok(()), Err)
 }
 
-/// Writes every account, every hold, the money in pots, [`members`] and [`held`] calls to `out`, and returns the number of rows. Only its last write ends
+/// Writes every account, every hold, the money in pots, [`members`] and [`notes`] to `out`, and returns the number of rows. Only its last write ends
 /// with a whole row, so `out` should have no buffer.
 ///
 /// During a migration the rows are those of the fully converted state, wherever the cursor is. An item
 /// that cannot be converted has its old row. While a fold is open, each account's holds follow it. [`ends`] may move
 /// one row to the end.
 pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64, Error> {
-    export_lacking(state, format, &[], out)
+    export_lacking(state, format, &[], out).map(|(rows, _)| rows)
 }
 
+/// The same with a note of what the rows lack. It also names the records that they do not give back.
 fn export_lacking(
     state: &State,
     format: Format,
     lacked: &[Dropped],
     out: &mut dyn Write,
-) -> Result<u64, Error> {
+) -> Result<(u64, Option<String>), Error> {
     let (opening, separator, closing) = match format {
         Format::JsonLines => (String::new(), "", ""),
         Format::Csv => (sheet::header(), "", ""),
@@ -103,11 +112,9 @@ fn export_lacking(
     let (mut out, mut total) = (Ends::new(out, format, lacked), 0);
     let (tree, logic) = (state.tree(), Logic::of(state)?);
     let meter = Meter::new("exporting", ledger_items(tree), "items");
-    let members = members::Members::of(state);
     let render = |rows: Vec<String>| {
         let (mut text, mut ends) = (Vec::new(), Vec::new());
         for row in rows {
-            members.note(&row);
             match format {
                 Format::JsonLines => append_line(&mut text, &row),
                 Format::JsonArray => text.extend([separator, "\n", &row].iter().flat_map(|it| it.as_bytes())),
@@ -158,13 +165,28 @@ fn export_lacking(
             })
         }
     });
-    let scanned = scanned.and_then(|()| write(render(members.rows())?));
-    let scanned = scanned.and_then(|()| write(render(Vec::from_iter(held::row(state.holds().carried())))?));
+    let scanned = scanned.and_then(|()| {
+        drop(meter);
+        let members = members::Members::of(state);
+        let records = round_trip::lost_records(tree, &logic, &members)?;
+        let notes = notes(state, format, Lack { kinds: lacked.into(), records: records.clone() });
+        write(render(members.rows().into_iter().chain(notes).collect())?).map(|()| records)
+    });
     let last = if scanned.is_ok() { closing } else { CUT_SHORT };
     let finished =
         out.finish(scanned.is_ok()).and_then(|mut out| out.add(last.as_bytes()).and_then(|()| out.finish()));
-    scanned.and(finished.map_err(failed()))?;
-    Ok(total)
+    let records = scanned?;
+    finished.map_err(failed())?;
+    Ok((total, records))
+}
+
+/// The rows that end an export. Lines have the operators' decisions in their [`ends`], where readers of a paused or
+/// provisional ledger do not meet them. An array has no such marks, and what costs money must outlast any program
+/// that rewrites the rows.
+fn notes(state: &State, format: Format, lack: Lack) -> Vec<String> {
+    let held = Some(state.holds().carried()).filter(|it| !it.is_empty()).map(Note::HeldCalls);
+    let needs_row = lack.costs_money() || format == Format::JsonArray && !lack.kinds.is_empty();
+    held.into_iter().chain(needs_row.then_some(Note::NotExported(lack))).map(|note| note.row()).collect()
 }
 
 fn pot_row(PotCell { pot, key, asset, bucket, amount }: PotCell) -> String {

@@ -2,18 +2,18 @@
 //!
 //! A cell that would become a formula, a date or a rounded number gets an apostrophe in front. The
 //! last column names those cells, so import removes exactly the apostrophes that export added.
+//! An empty text gets one too, since an empty cell stands for no field.
 
 use crate::{
     Error,
     genesis::import::row::{Field, members, unquoted},
 };
-use serde_json::Map;
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeMap};
 
 /// Makes a spreadsheet keep a cell as text.
 pub const GUARD: char = '\'';
 
-/// Holds the fields of later layouts, as one JSON object.
+/// Holds the fields that have no column or are no strings, as one JSON object.
 pub const OTHER_COLUMN: &str = "other";
 
 /// Names the row's cells that start with an added [`GUARD`].
@@ -40,29 +40,24 @@ pub fn rows_as_csv(rows: &[String]) -> Result<Vec<u8>, Error> {
 /// Appends the line for a JSON row.
 pub fn append(out: &mut Vec<u8>, row: &str) -> Result<(), Error> {
     let bad = |error| Error::Fault(format!("the runtime exported a row that is no JSON object: {error}"));
-    let (mut cells, mut other) = (<[Cow<str>; Field::ALL.len()]>::default(), Map::new());
+    let (mut cells, mut other) = (<[Option<Cow<str>>; Field::ALL.len()]>::default(), BTreeMap::new());
     for (name, value) in members(row).map_err(bad)? {
-        let Some(field) = Field::ALL.into_iter().find(|field| field.name() == name) else {
-            other.insert(name.into_owned(), serde_json::from_str(value.get()).map_err(bad)?);
-            continue;
-        };
-        cells[field as usize] = match value.get() {
-            "null" => "".into(),
-            string if string.starts_with('"') => unquoted(string).map_err(bad)?,
-            text => text.into(),
-        };
+        match Field::ALL.into_iter().find(|field| field.name() == name && value.get().starts_with('"')) {
+            Some(field) => cells[field as usize] = Some(unquoted(value.get()).map_err(bad)?),
+            None => _ = other.insert(name, value),
+        }
     }
     let mut guarded = Vec::new();
     for (field, mut text) in Field::ALL.into_iter().zip(cells) {
-        if would_change(field, &text) {
+        if let Some(text) = text.as_mut().filter(|text| would_change(field, text)) {
             text.to_mut().insert(0, GUARD);
             guarded.push(field.name());
         }
-        append_cell(out, &text);
+        append_cell(out, &text.unwrap_or_default());
     }
     append_cell(
         out,
-        &if other.is_empty() { String::new() } else { serde_json::Value::Object(other).to_string() },
+        &if other.is_empty() { String::new() } else { serde_json::to_string(&other).map_err(bad)? },
     );
     out.extend_from_slice(guarded.join(" ").as_bytes());
     out.push(b'\n');
@@ -71,7 +66,7 @@ pub fn append(out: &mut Vec<u8>, row: &str) -> Result<(), Error> {
 
 /// Whether a spreadsheet might take the cell for something else than it says.
 fn would_change(field: Field, text: &str) -> bool {
-    let Some(first) = text.chars().next() else { return false };
+    let Some(first) = text.chars().next() else { return true };
     if field.is_number() && text.bytes().all(|byte| byte.is_ascii_digit()) {
         return text.len() > EXACT_DIGITS;
     }

@@ -2,11 +2,13 @@
 
 use crate::Error;
 use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
 use stepwise_engine::{Ballots, Holds, Pause, Protocols, State, System};
 use stepwise_types::Hash;
 
 /// A kind of thing that a successor chain starts without.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum Dropped {
     /// Holds on calls, which are otherwise carried over. The new chain then runs those calls from its first block
     Holds,

@@ -3,6 +3,7 @@
 pub mod dropped;
 pub mod generate;
 pub mod import;
+pub mod kinds;
 pub mod staging;
 pub mod successor;
 

@@ -4,7 +4,7 @@
 //! it reads the following rows as part of a memo, and their money is lost without a word.
 
 use super::{MAX_ROW_BYTES, row::shown};
-use crate::Error;
+use crate::{Error, Format, export::ends::Found};
 use std::borrow::Cow;
 use stepwise_client::files::{Line, Lines};
 
@@ -23,6 +23,16 @@ pub struct Cell<'a> {
 }
 
 impl Delimiter {
+    /// The marks in a row of an export, whose guarded cells are named in column `at` of so many.
+    pub fn marks(self, row: &str, (at, columns): (usize, usize)) -> Found {
+        // As `export` writes a row, its end is that cell's end.
+        if at + 1 == columns && self.0 != '\t' {
+            return Found::in_row(row, Format::Csv);
+        }
+        let cells = self.cells(row).unwrap_or_default();
+        cells.get(at).map_or_else(Found::default, |cell| Found::in_row(&cell.text, Format::Csv))
+    }
+
     /// The next row, as one line that has the inner line endings in its text.
     pub fn record(self, lines: &mut Lines) -> Result<Option<Line>, Error> {
         let Some(mut row) = lines.next_line()? else { return Ok(None) };

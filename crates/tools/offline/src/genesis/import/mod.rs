@@ -14,10 +14,13 @@ mod table;
 mod tests;
 
 use crate::{
-    Dropped, Error, Format, Founded, Frozen,
-    export::{ends, held},
+    Dropped, Error, Format, Founded, Frozen, MARROW_V1,
+    export::{
+        ends,
+        notes::{Lack, Note},
+    },
     folder::Folder,
-    genesis::{Batch, Part, dropped, found, is_full},
+    genesis::{Batch, Part, dropped, found, is_full, kinds},
     ledger::parallel::{PART_BYTES, Packed, in_order},
     meter::{Meter, note},
 };
@@ -95,6 +98,7 @@ fn import_from(
     let folder = Folder::output(out)?;
     let (Contents { owners, count, ends, held, warnings }, mut rows) =
         read_whole((source, size), None, &folder, options, memory)?;
+    kinds::check(&crate::compile(MARROW_V1)?, &held)?;
     let meter = Meter::new("building", count, "rows");
     let mut previous = None;
     let parts = std::iter::from_fn(|| next_part(&mut rows, &mut previous).transpose());
@@ -218,6 +222,23 @@ struct Parsed {
     errors: Vec<Error>,
 }
 
+impl Parsed {
+    /// Takes in a note, unless no option can allow it.
+    fn take(&mut self, note: Note) -> Result<(), String> {
+        match note {
+            Note::HeldCalls(held) => self.held.add(held),
+            Note::NotExported(Lack { kinds, records: None }) => self.ends.note(&kinds),
+            Note::NotExported(Lack { records: Some(loss), .. }) => {
+                return Err(format!(
+                    "the export lacks some records, since {loss}. `stepwise genesis from-snapshot` carries every \
+                     record over. To import without them, remove `records` from this row"
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
 /// Checks each row by itself and hands it to `keep`, packed.
 fn read(
     source: impl Read + Send,
@@ -327,16 +348,13 @@ fn parse(raw: Raw, table: Option<&Table>, owners: &Owners, options: &ImportOptio
     let (mut parsed, mut named, mut start) = (Parsed::default(), Vec::new(), 0);
     for (line, end, ended) in raw.rows {
         let text = &raw.text[std::mem::replace(&mut start, end)..end];
-        let marked = match table {
-            None => ends::Found::in_row(text, Format::JsonLines),
-            Some(table) if table.is_export() => ends::Found::in_row(text, Format::Csv),
-            Some(_) => ends::Found::default(),
-        };
-        if let Some(held) = table.map_or_else(|| held::read(text), |table| table.held(text)) {
+        let marked = table.map_or_else(|| ends::Found::in_row(text, Format::JsonLines), |it| it.marks(text));
+        if let Some(note) =
+            table.map_or_else(|| Note::read(text.trim_start_matches('\u{feff}')), |it| it.note(text))
+        {
             parsed.ends.add(marked);
-            match held {
-                Ok(held) => parsed.held.add(held),
-                Err(cause) => parsed.errors.push(Error::line(line, cause)),
+            if let Err(cause) = note.and_then(|note| parsed.take(note)) {
+                parsed.errors.push(Error::line(line, cause));
             }
             continue;
         }

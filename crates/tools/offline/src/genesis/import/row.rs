@@ -183,6 +183,12 @@ fn append(out: &mut Vec<u8>, before: &str, value: &impl serde::Serialize) {
     serde_json::to_writer(out, value).expect("strings and numbers have a JSON form");
 }
 
+/// The text in an object's field, if that is a string.
+pub fn text_field<'a>(fields: &[(Cow<str>, &'a RawValue)], name: &str) -> Option<Cow<'a, str>> {
+    let (_, value) = fields.iter().find(|(it, _)| it == name)?;
+    unquoted(Some(value.get()).filter(|it| it.starts_with('"'))?).ok()
+}
+
 /// The text of a JSON string, which has been read as one already.
 pub fn unquoted(string: &str) -> serde_json::Result<Cow<'_, str>> {
     match string.contains('\\') {
@@ -242,6 +248,12 @@ pub fn shown(text: &str) -> String {
 pub fn members(object: &str) -> serde_json::Result<Vec<(Cow<'_, str>, &RawValue)>> {
     let mut reader = serde_json::Deserializer::from_str(object);
     reader.deserialize_map(Pairs).and_then(|pairs| reader.end().map(|()| pairs))
+}
+
+/// The object with these members, whose values are JSON.
+pub fn object<'a>(members: impl IntoIterator<Item = (Cow<'a, str>, String)>) -> String {
+    let pairs = members.into_iter().map(|(name, value)| format!("{}:{value}", serde_json::Value::from(name)));
+    format!("{{{}}}", Vec::from_iter(pairs).join(","))
 }
 
 struct Pairs;

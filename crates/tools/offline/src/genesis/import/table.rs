@@ -9,14 +9,14 @@ use super::{
 use crate::{
     Error,
     export::{
-        held,
+        ends::Found,
         members::{MEMBER, NOT_IMPORTED},
+        notes::Note,
         sheet::{GUARD, GUARDED_COLUMN, OTHER_COLUMN},
     },
 };
 use std::borrow::Cow;
 use stepwise_client::files::{Line, Lines};
-use stepwise_types::Held;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Column {
@@ -101,15 +101,20 @@ impl Table {
         self.columns.contains(&Column::Guarded)
     }
 
-    /// The hold on calls in a row of an export, if it has nothing else.
-    pub fn held(&self, row: &str) -> Option<Result<Held, String>> {
-        let cells = Delimiter(self.delimiter)
-            .cells(Some(row).filter(|row| self.is_export() && row.contains("held_calls"))?)
-            .ok()?;
+    /// An export's marks in a row.
+    pub fn marks(&self, row: &str) -> Found {
+        let at = self.columns.iter().position(|column| *column == Column::Guarded);
+        at.map_or_else(Found::default, |at| Delimiter(self.delimiter).marks(row, (at, self.columns.len())))
+    }
+
+    /// The note in a row of an export, if it has nothing else.
+    pub fn note(&self, row: &str) -> Option<Result<Note, String>> {
+        let row = Some(row).filter(|row| self.is_export() && row.contains('{'))?;
+        let cells = Delimiter(self.delimiter).cells(row).ok()?;
         let mut filled = cells.iter().zip(&self.columns).filter(|(cell, _)| !cell.text.trim().is_empty());
         let (cell, _) =
             filled.next().filter(|(_, column)| **column == Column::Blank && filled.next().is_none())?;
-        held::read(&cell.text)
+        Note::read(&cell.text)
     }
 
     fn names_in(&self, line: &Line) -> Vec<String> {

@@ -582,3 +582,28 @@ fn an_export_is_never_in_doubt() {
         assert_eq!(rows_of(exported(&open(root.path()), format))[1]["memo"], r"C:\new\\&amp;");
     }
 }
+
+#[test]
+fn a_misspelt_suspension_is_refused() {
+    let file = "{\"account\":\"a\",\"owner\":\"KEY\",\"balance\":1}\n\
+                {\"held_calls\":{\"all\":false,\"kinds\":[\"tranfser\"]}}\n";
+    let refusal = imported(file, ImportOptions::default()).unwrap_err().to_string();
+    assert!(refusal.contains("would not suspend \"tranfser\""), "{refusal}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a plain file that was cut between rows")]
+fn known_issue_a_plain_file_that_was_cut_between_rows_is_refused() {
+    let whole = format!("{HEADER}a,KEY,1,,,\nb,KEY,2,,,\n");
+    let cut = imported(whole.strip_suffix("b,KEY,2,,,\n").unwrap(), ImportOptions::default());
+    assert!(cut.is_err(), "known issue: a plain file that was cut between rows");
+}
+
+#[test]
+#[should_panic(expected = "known issue: joined JSON keeps its escapes")]
+fn known_issue_json_joined_from_an_escaping_and_a_plain_source_is_refused() {
+    let hold = |hold, memo| json!({"account": "a", "hold": hold, "amount": 1, "memo": memo});
+    let account = json!({"account": "a", "owner": "KEY", "balance": 1});
+    let file = format!("{account}\n{}\n{}\n", hold(1, r"one\ntwo"), hold(2, "one\ntwo"));
+    assert!(imported(&file, ImportOptions::default()).is_err(), "known issue: joined JSON keeps its escapes");
+}

@@ -1,11 +1,8 @@
 //! Rehearsals and one-shot migrations of a ledger that is not Marrow's.
 
 use super::*;
+use crate::fixture::faulty_module as depot;
 use serde_json::{Value, json};
-
-fn depot(name: &str) -> Vec<u8> {
-    fs::read(format!("{}/../../testing/fixtures/depot/{name}.wasm", env!("CARGO_MANIFEST_DIR"))).unwrap()
-}
 
 /// These modules end with their traffic, and the fixture's function needs their schema last.
 fn redescribed(code: &[u8], edit: impl FnOnce(&mut Value)) -> Vec<u8> {
@@ -15,14 +12,6 @@ fn redescribed(code: &[u8], edit: impl FnOnce(&mut Value)) -> Vec<u8> {
     crate::fixture::redescribed(&code[..start + section.len()], edit)
 }
 
-fn imported(code: &[u8], rows: &str) -> Ledger {
-    let root = tempfile::tempdir().unwrap();
-    let (file, path) = (root.path().join("rows"), root.path().join("genesis"));
-    fs::write(&file, rows).unwrap();
-    crate::import_for((code, &Default::default()), &file, &path, &Default::default()).unwrap();
-    Ledger { root, path }
-}
-
 /// Sixty accounts under the module `name`, of which every third is in `NA` and one has a limit, and `more` rows.
 fn depository(name: &str, more: impl IntoIterator<Item = Value>) -> Ledger {
     let account = |at: usize| {
@@ -30,8 +19,7 @@ fn depository(name: &str, more: impl IntoIterator<Item = Value>) -> Ledger {
         let limit = (at == 1).then_some("1000000");
         json!({"account": format!("a{at}"), "owner": owner, "cash": "1000000", "shares": "1000", "country": country, "limit": limit})
     };
-    let rows = String::from_iter((0..60).map(account).chain(more).map(|row| format!("{row}\n")));
-    imported(&depot(name), &rows)
+    Ledger::of_rows(name, &Vec::from_iter((0..60).map(account).chain(more)))
 }
 
 fn rehearsed(ledger: &Ledger, name: &str) -> Rehearsal {
@@ -52,7 +40,7 @@ fn migrated_kinds(ledger: &Ledger, name: &str) -> Vec<String> {
 }
 
 fn pledge(until_ms: u64) -> Value {
-    json!({"account": "a1", "pledge": "1", "units": "4", "until_ms": until_ms, "memo": "margin call"})
+    json!({"account": "a1", "pledge": "1", "units": "4", "until_ms": until_ms, "note": "margin call"})
 }
 
 #[test]
@@ -86,6 +74,7 @@ fn an_answer_from_a_new_register_is_compared() {
     let report = rehearsed(&ledger, "depot-2-index");
     assert!(!report.passed && unaccepted(&report.changes).contains(&"count-replaced"), "{report}");
     assert_eq!(migrated_kinds(&ledger, "depot-2-index"), ["count-replaced"]);
+    assert_eq!(migrated_kinds(&ledger, "depot-2-counts"), [""; 0]);
 }
 
 #[test]
@@ -111,7 +100,7 @@ fn an_optional_field_that_gains_a_value_is_a_difference() {
 fn the_ledger_shows_that_a_field_is_optional_where_no_example_does() {
     let bare = redescribed(&depot("depot"), |it| it["expectations"]["examples"] = json!({}));
     let rows = exported(&depository("depot", []).state(), Format::JsonLines);
-    let ledger = imported(&bare, &rows);
+    let ledger = Ledger::import_for(&bare, &rows).unwrap();
     assert_eq!(migrated_kinds(&ledger, "depot-2-limit"), ["account.limit", "exported-account.limit"]);
 }
 
@@ -125,15 +114,15 @@ fn a_scheduled_call_is_compared_however_late_it_is_due() {
 
 #[test]
 fn a_fold_that_reorders_a_large_account_passes() {
-    let pledge = |at: usize| json!({"account": "a7", "pledge": at.to_string(), "units": "1", "memo": format!("{at:0400}")});
-    assert_eq!(migrated_kinds(&depository("depot-2", (0..6000).map(pledge)), "depot-3-newest"), [""; 0]);
+    let pledge = |at: usize| json!({"account": "a7", "pledge": at.to_string(), "units": "1", "note": format!("{at:0400}")});
+    assert_eq!(migrated_kinds(&depository("depot-2", (0..6000).map(pledge)), "depot-3"), [""; 0]);
 }
 
 #[test]
 fn a_review_lists_each_register_that_comes_or_goes() {
     for (old, new, line) in [
         ("depot", "depot-2-reads", "+ sum accounts (register 3)"),
-        ("depot-2", "depot-3-newest", "- schedule expiry (register 2)"),
+        ("depot-2", "depot-3", "- schedule expiry (register 2)"),
     ] {
         let review = stepwise_inspect::review(Some(&depot(old)), &depot(new)).unwrap();
         assert!(review.differences.iter().any(|it| it == line), "{:?}", review.differences);
@@ -142,10 +131,10 @@ fn a_review_lists_each_register_that_comes_or_goes() {
 
 #[test]
 fn a_schedule_that_goes_must_be_declared() {
-    let silent = redescribed(&depot("depot-3-newest"), |it| {
+    let silent = redescribed(&depot("depot-3"), |it| {
         it["expectations"]["changes"]["accept"] = json!(["example.expiry"]);
     });
-    let kinds = [depot("depot-3-newest"), silent].map(|new| {
+    let kinds = [depot("depot-3"), silent].map(|new| {
         let review = stepwise_inspect::review(Some(&depot("depot-2")), &new).unwrap();
         review.problems().any(|it| it.kind == "schedule.expiry-gone")
     });

@@ -1,3 +1,4 @@
+mod depot;
 mod gaps;
 mod registers;
 mod way_back;

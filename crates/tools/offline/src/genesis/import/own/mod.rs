@@ -10,6 +10,7 @@ mod records;
 mod sheet;
 #[cfg(test)]
 mod tests;
+pub(crate) mod translator;
 
 pub use map::Map;
 pub(super) use sheet::Sheet;
@@ -18,18 +19,19 @@ use super::{
     ImportOptions, Parsed, Raw, SORT_BYTES, marks,
     owners::Owners,
     read_whole,
-    row::{damage, members, shown, unquoted},
+    row::{damage, members, shown, text_field},
     sorter::{ItemSorter, Sorted},
     until_error, warn,
 };
 use crate::{
     Error, Format, Frozen,
     export::{
-        ends, held,
+        ends,
         members::{MEMBER, NOT_IMPORTED},
+        notes::Note,
     },
     folder::Folder,
-    genesis::{Carried, finish, is_full},
+    genesis::{Carried, finish, is_full, kinds},
     ledger::{
         parallel::{Packed, in_order},
         reader::Logic,
@@ -96,6 +98,7 @@ fn import_from(
     let description = stepwise_inspect::describe(code).map_err(Error::Refused)?;
     let folder = Folder::output(out)?;
     let (contents, mut rows) = read_whole((source, size), Some(map), &folder, options, SORT_BYTES)?;
+    kinds::check(&runtime, &contents.held)?;
     let (meter, owners) = (Meter::new("building", contents.count, "rows"), Owners::default());
     let importer = || Importer::new(&runtime, description.as_ref(), &owners);
 
@@ -237,16 +240,13 @@ pub(super) fn parse(raw: Raw, sheet: Option<&Sheet>, options: &ImportOptions) ->
                 Ok(Some(text.trim_start_matches('\u{feff}').trim().to_owned()).filter(|it| !it.is_empty()))
             }
         };
-        let is_export = sheet.is_some_and(Sheet::is_export);
         let added = json.and_then(|json| {
             let Some(json) = json else { return Ok(()) };
-            if is_export || sheet.is_none() {
-                parsed
-                    .ends
-                    .add(ends::Found::in_row(text, if is_export { Format::Csv } else { Format::JsonLines }));
-            }
-            match held::read(&json) {
-                Some(held) => held.map(|held| parsed.held.add(held)),
+            parsed
+                .ends
+                .add(sheet.map_or_else(|| ends::Found::in_row(text, Format::JsonLines), |it| it.marks(text)));
+            match Note::read(&json) {
+                Some(note) => parsed.take(note?),
                 None => add(line, &json, options, &mut parsed),
             }
         });
@@ -259,8 +259,7 @@ pub(super) fn parse(raw: Raw, sheet: Option<&Sheet>, options: &ImportOptions) ->
 fn add(line: u64, json: &str, options: &ImportOptions, parsed: &mut Parsed) -> Result<(), String> {
     let fields = members(json).map_err(|error| format!("it is not one whole JSON object ({error})"))?;
     let field = |name| fields.iter().find(|(it, _)| it == name).map(|(_, value)| value.get());
-    let id = field("account").filter(|it| it.starts_with('"')).and_then(|it| unquoted(it).ok());
-    let account = match id.filter(|id| !id.is_empty()) {
+    let account = match text_field(&fields, "account").filter(|id| !id.is_empty()) {
         Some(account) => account,
         None if field(MEMBER).is_some() => return Err(NOT_IMPORTED.to_owned()),
         None => {
@@ -271,7 +270,7 @@ fn add(line: u64, json: &str, options: &ImportOptions, parsed: &mut Parsed) -> R
             );
         }
     };
-    let has_owner = field("owner").is_some();
+    let has_owner = field("owner").is_some_and(|it| it != "null");
     let marked = marks::is_marked(&account).then_some("seems to hold another program's guard or escape");
     let doubt = damage(&account).or(marked).filter(|_| has_owner && !options.keep_ids);
     parsed.doubtful.extend(doubt.map(|it| (line, format!("the id {} {it}", shown(&account)))));

@@ -1,12 +1,12 @@
 //! Has the module turn rows into records, and checks that nothing is lost on the way.
 
-use super::Row;
+use super::{
+    Row,
+    translator::{Translator, cut, is_same},
+};
 use crate::{
     Error,
-    genesis::import::{
-        owners::Owners,
-        row::{members, shown},
-    },
+    genesis::import::{owners::Owners, row::shown},
 };
 use ethnum::U256;
 use serde_json::Value;
@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 use stepwise_abi::{Bucket, Holding};
 use stepwise_engine::item;
 use stepwise_inspect::{Description, Item};
-use stepwise_types::{Hash, PublicKey};
-use stepwise_vm::{Imported, Instance, Runtime};
+use stepwise_types::Hash;
+use stepwise_vm::{Imported, Runtime};
 
 /// An account's invariants are checked if its entries fit in this.
 const MAX_CHECKED_BYTES: usize = 64 << 20;
@@ -66,20 +66,27 @@ struct Open {
     key: Hash,
     first_line: u64,
     header: Vec<u8>,
-    /// The rows that made no entry, with their lines.
-    own_rows: Vec<(u64, String)>,
+    own_rows: Vec<OwnRow>,
+    /// The fields in the rows of entries that only the header can have, each with its value and its first line.
+    header_fields: BTreeMap<String, (String, u64)>,
     /// For the invariants, until they are too many.
     entries: BTreeMap<Vec<u8>, Vec<u8>>,
     entry_bytes: usize,
 }
 
+/// A row that made no entry.
+struct OwnRow {
+    line: u64,
+    json: String,
+    /// The header that it was applied to.
+    before: Option<Vec<u8>>,
+}
+
 /// Takes rows in the order of their accounts.
 pub struct Importer<'a> {
-    instance: Instance,
+    module: Translator,
     description: Option<&'a Description>,
     owners: &'a Owners,
-    /// The fields that the module's `import` does not take. Its export must still give them back.
-    derived: Vec<String>,
     open: Option<Open>,
     made: Made,
 }
@@ -90,8 +97,7 @@ impl<'a> Importer<'a> {
         description: Option<&'a Description>,
         owners: &'a Owners,
     ) -> Result<Self, Error> {
-        let instance = runtime.instance()?;
-        Ok(Self { instance, description, owners, derived: Vec::new(), open: None, made: Made::default() })
+        Ok(Self { module: Translator::new(runtime)?, description, owners, open: None, made: Made::default() })
     }
 
     /// All that is finished.
@@ -104,25 +110,26 @@ impl<'a> Importer<'a> {
             self.close()?;
         }
         let Imported { header, entry } = self.import(&row)?;
+        let before = self.open.as_mut().map(|open| std::mem::take(&mut open.header));
         let mut open = self.open.take().unwrap_or_else(|| Open {
             id: account.to_owned(),
             key: item::account_key(account),
             first_line: line,
             header: Vec::new(),
             own_rows: Vec::new(),
+            header_fields: BTreeMap::new(),
             entries: BTreeMap::new(),
             entry_bytes: 0,
         });
         open.header = header;
         match entry {
-            None if open.own_rows.iter().any(|(_, earlier)| earlier == json) => {
+            None if open.own_rows.iter().any(|earlier| earlier.json == json) => {
                 return Err(Error::line(line, format!("account {} has the same row twice", shown(account))));
             }
-            None => open.own_rows.push((line, json.to_owned())),
+            None => open.own_rows.push(OwnRow { line, json: json.to_owned(), before }),
             Some((key, body)) => {
-                let exported = self.inspect(line, account, Some(&key), &body)?;
-                self.compare(line, json, &exported)?;
-                let value = item::entry_value(self.instance.runtime().manifest().layout, &body);
+                self.check_entry(&mut open, &row, before.as_deref(), (&key, &body))?;
+                let value = item::entry_value(self.module.instance.runtime().manifest().layout, &body);
                 self.made.entries.push((item::entry_key(&open.key, 0, &key), line, value));
                 open.entry_bytes += key.len() + body.len() + 2 * size_of::<Vec<u8>>();
                 if open.entry_bytes <= MAX_CHECKED_BYTES && open.entries.insert(key, body).is_some() {
@@ -139,14 +146,19 @@ impl<'a> Importer<'a> {
 
     /// Ends the latest account.
     pub fn close(&mut self) -> Result<(), Error> {
-        let Some(Open { id, key, first_line, header, own_rows, entries, entry_bytes }) = self.open.take()
+        let Some(Open { id, key, first_line, header, own_rows, header_fields, entries, entry_bytes }) =
+            self.open.take()
         else {
             return Ok(());
         };
         let exported = self.inspect(first_line, &id, None, &header)?;
-        own_rows.iter().try_for_each(|(line, json)| self.compare(*line, json, &exported))?;
-        let runtime = self.instance.runtime();
-        let marked = runtime.owner_place().and_then(|place| place.key_in(&header)).map(|key| PublicKey(*key));
+        self.check_header(&id, &own_rows, &exported)?;
+        for (name, (given, line)) in &header_fields {
+            if !exported.get(name).is_some_and(|found| is_same(given, found)) {
+                return Err(not_stored(*line, name, given));
+            }
+        }
+        let (runtime, marked) = (self.module.instance.runtime(), self.module.marked_owner(&header));
         let owner = marked.or_else(|| exported["owner"].as_str()?.parse().ok()).ok_or_else(|| {
             Error::line(first_line, "the module gives the account no owner: mark one with `#[stored(owner)]`")
         })?;
@@ -169,36 +181,15 @@ impl<'a> Importer<'a> {
 
     /// The new header, and the row's entry.
     fn import(&mut self, &Row { account, line, json }: &Row) -> Result<Imported, Error> {
-        loop {
-            let given = (!self.derived.is_empty()).then(|| {
-                let fields = members(json).expect("the row was checked");
-                let taken = fields.iter().filter(|(name, _)| !self.derived.iter().any(|it| it == name));
-                let taken =
-                    Vec::from_iter(taken.map(|(name, value)| format!("{}:{value}", Value::from(&**name))));
-                format!("{{{}}}", taken.join(","))
-            });
-            let header = self.open.as_ref().map(|open| &open.header[..]);
-            let cause = match self.instance.import(header, given.as_deref().unwrap_or(json))?.result {
-                Ok(imported) => return Ok(imported),
-                Err(failure) => failure.to_string(),
-            };
-            let unknown = cause.strip_prefix("unknown field `").and_then(|it| it.strip_suffix('`'));
-            match unknown.filter(|name| !self.derived.iter().any(|it| it == name)) {
-                Some(name) => self.derived.push(name.to_owned()),
-                None => {
-                    let first =
-                        self.open.as_ref().map(|it| format!(", whose first row is line {}", it.first_line));
-                    let (id, first) = (shown(account), first.unwrap_or_default());
-                    return Err(Error::line(
-                        line,
-                        format!(
-                            "the module refuses this row of account {id}{first}: {cause}. It was given {}",
-                            cut(json)
-                        ),
-                    ));
-                }
-            }
-        }
+        let header = self.open.as_ref().map(|open| &open.header[..]);
+        self.module.import(header, json)?.map_err(|cause| {
+            let first = self.open.as_ref().map(|it| format!(", whose first row is line {}", it.first_line));
+            let (id, first, json) = (shown(account), first.unwrap_or_default(), cut(json));
+            Error::line(
+                line,
+                format!("the module refuses this row of account {id}{first}: {cause}. It was given {json}"),
+            )
+        })
     }
 
     /// Counts a record's money, and gives its row.
@@ -206,54 +197,75 @@ impl<'a> Importer<'a> {
         let unread = |cause: &dyn std::fmt::Display| {
             Error::line(line, format!("the module cannot read the record that it made: {cause}"))
         };
-        let (layout, mut holdings) = (self.instance.runtime().manifest().layout, Vec::new());
-        self.instance.holdings(layout, key, false, body, &mut holdings)?.result.map_err(|it| unread(&it))?;
+        let (layout, mut holdings) = (self.module.instance.runtime().manifest().layout, Vec::new());
+        self.module
+            .instance
+            .holdings(layout, key, false, body, &mut holdings)?
+            .result
+            .map_err(|it| unread(&it))?;
         let mut rest = &holdings[..];
         while let Some(Holding { asset, bucket, amount }) = Holding::read(&mut rest) {
             *self.made.money.entry([asset, bucket].map(Vec::from)).or_default() += U256::from(amount);
         }
-        let row = self.instance.export(account, key, body)?.result.map_err(|it| unread(&it))?;
-        if row.is_empty() { Ok(Value::Null) } else { serde_json::from_str(&row).map_err(|it| unread(&it)) }
+        self.module.export(account, key, body)?.map_err(|it| unread(&it))
     }
 
-    /// Fails if the record's row differs from the imported one, or lacks a field that the import did not take.
-    fn compare(&self, line: u64, json: &str, exported: &Value) -> Result<(), Error> {
-        for (name, given) in members(json).expect("the row was checked") {
-            let (is_taken, given) = (!self.derived.iter().any(|it| *it == name), given.get());
-            let cause = match exported.get(&*name) {
-                _ if given == "null" => continue,
-                Some(found) if is_same(given, found) => continue,
-                None if is_taken => continue,
-                None => format!(
-                    "the module imports no field {}; in a sheet, map its column to another, or list it under `ignore`",
-                    shown(&name)
-                ),
-                Some(found) if is_taken => format!(
-                    "`{name}` is {}, but the module would store {}. The account has another row, or the module's `import` loses this value",
-                    cut(given),
-                    cut(&found.to_string())
-                ),
-                Some(_) => {
-                    format!("`{name}` is {}, and the module's `import` does not take that field", cut(given))
-                }
+    /// Fails unless each field of a row is in the entry that it made, or is left for the header to show.
+    fn check_entry(
+        &mut self,
+        open: &mut Open,
+        &Row { account, line, json }: &Row,
+        before: Option<&[u8]>,
+        (key, body): (&[u8], &[u8]),
+    ) -> Result<(), Error> {
+        let exported = self.inspect(line, account, Some(key), body)?;
+        for (name, given) in self.module.unshown(json, &exported).map_err(|it| Error::line(line, it))? {
+            let other = self.module.replay_otherwise(before, (json, &name), &[])?;
+            let is_in_entry = |other: &Imported| {
+                other.entry.as_ref().is_none_or(|other| (&other.0[..], &other.1[..]) != (key, body))
             };
-            return Err(Error::line(line, cause));
+            if other.as_ref().is_some_and(is_in_entry) {
+                continue;
+            }
+            // A text may repeat the account's, but a number that nothing reads may be more money.
+            let is_read = other.is_some_and(|other| other.header != open.header);
+            let is_number = given.trim_matches('"').parse::<i128>().is_ok();
+            let (first, _) = open.header_fields.entry(name.to_string()).or_insert((given.to_owned(), line));
+            if is_number && !is_read || first != given {
+                return Err(not_stored(line, &name, given));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless the finished header, whose row is `exported`, has each field of the account's own rows.
+    fn check_header(&mut self, id: &str, rows: &[OwnRow], exported: &Value) -> Result<(), Error> {
+        for (index, OwnRow { line, json, before }) in rows.iter().enumerate() {
+            for (name, given) in self.module.unshown(json, exported).map_err(|it| Error::line(*line, it))? {
+                let later = Vec::from_iter(rows[index + 1..].iter().map(|row| &row.json[..]));
+                let made = self.module.replay(before.as_deref(), json, &later)?;
+                let other = self.module.replay_otherwise(before.as_deref(), (json, &name), &later)?;
+                let is_stored = match made.zip(other).filter(|(made, other)| made.header != other.header) {
+                    // If these rows alone give a header that shows it, an entry's row has cleared it.
+                    Some((made, _)) => {
+                        self.module.export(id, None, &made.header)?.is_ok_and(|row| row.get(&*name).is_none())
+                    }
+                    None => false,
+                };
+                if !is_stored {
+                    return Err(not_stored(*line, &name, given));
+                }
+            }
         }
         Ok(())
     }
 }
 
-/// A number is the same with or without quotes and leading zeros, and a key in either case.
-fn is_same(given: &str, found: &Value) -> bool {
-    let text = found.to_string();
-    let [one, other] = [given, &text].map(|it| it.trim_matches('"'));
-    let is_key = one.len() == 2 * size_of::<PublicKey>() && one.eq_ignore_ascii_case(other);
-    one == other
-        || is_key
-        || one.parse::<u128>().is_ok_and(|number| number.to_string() == other)
-        || serde_json::from_str::<Value>(given).is_ok_and(|given| given == *found)
-}
-
-fn cut(json: &str) -> &str {
-    &json[..json.floor_char_boundary(300)]
+fn not_stored(line: u64, name: &str, given: &str) -> Error {
+    let cause = format!(
+        "`{name}` is {}, and nothing that the module stores of this row shows it. Give an account and each of its \
+         entries one row, with only that record's fields",
+        cut(given)
+    );
+    Error::line(line, cause)
 }

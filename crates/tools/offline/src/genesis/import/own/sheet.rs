@@ -3,13 +3,16 @@
 use super::Map;
 use crate::{
     Error,
-    export::sheet::{GUARD, GUARDED_COLUMN, OTHER_COLUMN},
+    export::{
+        ends::Found,
+        sheet::{GUARD, GUARDED_COLUMN, OTHER_COLUMN},
+    },
     genesis::import::{
         ImportOptions,
         cells::{Cell, DELIMITERS, Delimiter, MAX_TITLE_LINES},
         escapes::decode,
         marks::{Marks, Spelling},
-        row::{Field, damage, shown},
+        row::{Field, damage, members, object, shown},
     },
     meter::note,
 };
@@ -23,6 +26,10 @@ pub struct Sheet<'a> {
     names: Vec<String>,
     /// The field of each column, unless it is left out. A column without a name has an empty one.
     pub(super) fields: Vec<Option<String>>,
+    /// The column that names the guarded cells, if the file has those that `export` adds.
+    guarded: Option<usize>,
+    /// The header has spaces around its names, so spaces around a cell may be layout too.
+    is_padded: bool,
 }
 
 impl<'a> Sheet<'a> {
@@ -54,7 +61,9 @@ impl<'a> Sheet<'a> {
                         above.number
                     ));
                 }
-                return Self::new(delimiter, names, map).map_err(|cause| Error::line(line.number, cause));
+                let is_padded = line.text.split(delimiter.0).any(|name| name != name.trim());
+                return Self::new((delimiter, is_padded), names, map)
+                    .map_err(|cause| Error::line(line.number, cause));
             }
             title.extend(Some(line).filter(|line| !line.text.trim().is_empty()));
             next = lines.next_line()?;
@@ -66,7 +75,11 @@ impl<'a> Sheet<'a> {
         Err(Error::line(start, cause))
     }
 
-    fn new(delimiter: Delimiter, names: Vec<String>, map: &'a Map) -> Result<Self, String> {
+    fn new(
+        (delimiter, is_padded): (Delimiter, bool),
+        names: Vec<String>,
+        map: &'a Map,
+    ) -> Result<Self, String> {
         for (index, column) in map.columns.values().chain(&map.ignore).enumerate() {
             if !names.iter().any(|name| is_named(name, column)) {
                 return Err(format!(
@@ -88,19 +101,26 @@ impl<'a> Sheet<'a> {
             }
             fields.push(field);
         }
+        let place = |name| fields.iter().position(|field| field.as_deref() == Some(name));
+        let guarded = place(OTHER_COLUMN).and(place(GUARDED_COLUMN));
         let choosers = map.amounts.values().filter_map(|amount| amount.by.as_ref());
         let mut named = map.amounts.keys().chain(&map.json).chain(choosers);
         match named.find(|field| !fields.iter().flatten().any(|it| it == *field)) {
             Some(field) => {
                 Err(format!("the map describes the field {}, which no column gives", shown(field)))
             }
-            None => Ok(Self { delimiter, map, names, fields }),
+            None => Ok(Self { delimiter, map, names, fields, guarded, is_padded }),
         }
     }
 
     /// Whether it has the columns that `export` writes.
-    pub fn is_export(&self) -> bool {
-        self.names.ends_with(&[OTHER_COLUMN, GUARDED_COLUMN].map(str::to_owned))
+    fn is_export(&self) -> bool {
+        self.guarded.is_some()
+    }
+
+    /// An export's marks in a row.
+    pub fn marks(&self, row: &str) -> Found {
+        self.guarded.map_or_else(Found::default, |at| self.delimiter.marks(row, (at, self.names.len())))
     }
 
     /// A line's row as JSON, or nothing for an empty one or a repeat of the header. An empty cell gives no field.
@@ -111,21 +131,22 @@ impl<'a> Sheet<'a> {
         marks: &mut Marks,
     ) -> Result<Option<String>, String> {
         let Some(cells) = self.cells((text, ended), options.expect_total.is_some())? else { return Ok(None) };
-        let filled = self.fields.iter().zip(&cells).filter(|(_, cell)| !cell.text.is_empty());
+        let is_padded = |cell: &Cell| self.is_padded && !cell.quoted && cell.text != cell.text.trim();
+        let is_empty = |cell: &Cell| cell.text.is_empty() || is_padded(cell) && cell.text.trim().is_empty();
+        let filled = self.fields.iter().zip(&cells).filter(|(_, cell)| !is_empty(cell));
         let filled = Vec::from_iter(filled.filter_map(|(field, cell)| Some((field.as_deref()?, cell))));
         let cell_of = |field| filled.iter().find(|it| it.0 == field).map_or("", |(_, cell)| cell.text.trim());
-        let mut row = serde_json::Map::new();
+        let mut row = Vec::new();
         for &(field, cell) in &filled {
             let (trimmed, amount) = (cell.text.trim(), self.map.amounts.get(field));
             let value = match (field, amount) {
                 (OTHER_COLUMN, _) if self.is_export() => {
-                    let others: serde_json::Map<_, _> =
-                        serde_json::from_str(trimmed).map_err(|_| format!("`{field}` is no JSON object"))?;
-                    row.extend(others);
+                    let others = members(trimmed).map_err(|_| format!("`{field}` is no JSON object"))?;
+                    row.extend(others.into_iter().map(|(name, value)| (name, value.to_string())));
                     continue;
                 }
                 (GUARDED_COLUMN, _) if self.is_export() => continue,
-                _ if self.is_export() => {
+                _ if self.is_export() && !is_padded(cell) => {
                     match cell_of(GUARDED_COLUMN).split_whitespace().any(|it| it == field) {
                         true => cell
                             .text
@@ -142,11 +163,22 @@ impl<'a> Sheet<'a> {
                     amount.read(field, trimmed, amount.by.as_deref().map_or("", cell_of))?.into()
                 }
                 _ if self.map.json.iter().any(|it| it == field) => json(field, trimmed)?,
+                _ if is_padded(cell) => {
+                    return Err(format!(
+                        "`{field}` is {}, and the header has such spaces too; remove them, or quote the cell if they \
+                         are part of the value",
+                        shown(&cell.text)
+                    ));
+                }
                 _ => plain((line, field), cell, options, marks)?.into(),
             };
-            row.insert(field.to_owned(), value);
+            row.push((field.into(), value.to_string()));
         }
-        Ok(Some(Value::Object(row).to_string()))
+        row.sort();
+        match row.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+            Some(pair) => Err(format!("`{}` is in its column and in `{OTHER_COLUMN}`", pair[0].0)),
+            None => Ok(Some(object(row))),
+        }
     }
 
     /// A line's cells, or nothing for an empty one or a repeat of the header.

@@ -108,3 +108,73 @@ fn what_would_be_lost_or_misread_is_refused_with_its_cause() {
             .contains("`account` is missing")
     );
 }
+
+const DEPOT: &str = "account,owner,cash,shares,country,limit,pledge,units,note\n";
+
+#[test]
+fn a_filled_cell_that_no_record_stores_is_refused() {
+    for (rows, cause) in [
+        ("a,KEY,100,50,DE,,1,500,loan\n", "line 2: `note` is \"loan\""),
+        ("a,KEY,100,50,DE,,,500,\n", "line 2: `units` is \"500\""),
+        ("a,KEY,100,50,DE,,,,\na,,900,,,,1,5,\n", "line 3: `cash` is \"900\""),
+        ("a,KEY,100,50,DE,,,,\na,,100,,,,1,5,\n", "line 3: `cash` is \"100\""),
+        ("a,KEY,100,50,DE,,,,\na,,,,,0,1,5,\n", "line 3: `limit` is \"0\""),
+        ("a,KEY,100,50,DE,,,,\na,,,,FR,,1,5,\n", "line 3: `country` is \"FR\""),
+        ("a,KEY,100,50,DE,,,,\na,,,,DE,,1,5,\na,,,,FR,,2,5,\n", "line 4: `country` is \"FR\""),
+    ] {
+        for name in ["faulty/depot", "faulty/depot-rowless"] {
+            let refusal = imported(name, "", &format!("{DEPOT}{rows}"), None).unwrap_err();
+            assert!(refusal.starts_with(cause), "{name}: {refusal}");
+        }
+    }
+}
+
+#[test]
+fn a_space_after_each_separator_is_not_stored_as_text() {
+    let file = "account, owner, country, limit\na, KEY, DE, \n";
+    let refusal = imported("faulty/depot", "", file, None).unwrap_err();
+    assert!(refusal.contains("`country` is \" DE\", and the header has such spaces"), "{refusal}");
+    imported("faulty/depot", "", &file.replace(" DE", "DE"), None).unwrap();
+}
+
+#[test]
+fn a_text_that_repeats_the_accounts_is_no_loss() {
+    let [repeated, once] = ["DE", ""].map(|country| {
+        let file = format!("{DEPOT}a,KEY,100,50,DE,,,,\na,,,,{country},,1,5,loan\n");
+        imported("faulty/depot", "", &file, None).unwrap().0.ledger_root
+    });
+    assert_eq!(repeated, once);
+}
+
+#[test]
+fn any_value_under_the_name_of_a_column_comes_back_from_csv() {
+    for value in
+        ["\"\"", "\" \"", "null", "7", "true", "{\"a\":1}", "340282366920938463463374607431768211455"]
+    {
+        for name in ["amount", "memo", "units"] {
+            let row = format!(r#"{{"account":"a","{name}":{value}}}"#);
+            let file = crate::rows_as_csv(std::slice::from_ref(&row)).unwrap();
+            let mut read = Vec::new();
+            let keep = |rows: Packed| {
+                read.extend(rows.iter().map(|row| Row::unpack(row).json.to_owned()));
+                Ok(())
+            };
+            super::super::read(&file[..], 0, Some(&Map::default()), &Default::default(), keep).unwrap();
+            assert_eq!(read, [row]);
+        }
+    }
+}
+
+#[test]
+fn a_suspended_kind_must_be_one_of_the_modules() {
+    let file = |kind| {
+        format!(
+            "{{\"account\":\"a\",\"owner\":\"KEY\"}}\n{{\"held_calls\":{{\"all\":false,\"kinds\":[\"{kind}\"]}}}}\n"
+        )
+    };
+    for kind in ["deliver", "expiry", "due"] {
+        assert!(!imported("faulty/depot", "", &file(kind), None).unwrap().0.held_calls.is_empty());
+    }
+    let refusal = imported("faulty/depot", "", &file("delivre"), None).unwrap_err();
+    assert!(refusal.contains("would not suspend \"delivre\""), "{refusal}");
+}
