@@ -281,12 +281,14 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [closed-period-moves-after-clock-fix.md](clocks/closed-period-moves-after-clock-fix.md) | A closed period grew after the validators' clocks were corrected |
 | [follower-never-shows-clocks-notice.md](clocks/follower-never-shows-clocks-notice.md) | A follower never showed the notice `clocks` |
 | [k32-quorum-boots-with-wrong-clocks.md](clocks/k32-quorum-boots-with-wrong-clocks.md) | A quorum that booted with wrong clocks set off scheduled calls (K32) |
+| [may-stop-counts-validator-without-time.md](clocks/may-stop-counts-validator-without-time.md) | A validator without the time counted as voting |
 | [new-disk-believes-a-leap.md](clocks/new-disk-believes-a-leap.md) | A validator on a new disk believed a leap of the timestamps |
 | [old-block-confirms-boot-clock.md](clocks/old-block-confirms-boot-clock.md) | The last block before an outage confirmed clocks that resumed from its time |
 | [one-shutdown-clock-holds-stamps-back.md](clocks/one-shutdown-clock-holds-stamps-back.md) | After an outage, one slow clock and one silent validator hold timestamps back |
 | [one-slow-clock-holds-stamps-back.md](clocks/one-slow-clock-holds-stamps-back.md) | One slow clock held timestamps back while another validator was down |
 | [restart-confirms-wrong-boot-clock.md](clocks/restart-confirms-wrong-boot-clock.md) | A restart confirmed a wrong clock |
 | [running-validator-trusts-leap.md](clocks/running-validator-trusts-leap.md) | The one validator that had not rebooted trusted a false leap |
+| [true-outage-takes-two-fast-clocks.md](clocks/true-outage-takes-two-fast-clocks.md) | Two fast clocks of four set the time against a true word |
 | [two-fast-clocks-unsettle-all.md](clocks/two-fast-clocks-unsettle-all.md) | Two fast clocks at a boot left every validator following its wall clock |
 | [two-slow-clocks-turn-time-back.md](clocks/two-slow-clocks-turn-time-back.md) | Two wrong clocks of four moved timestamps by a day when a third validator restarted |
 | [wrong-clocks-at-boot-charge-fees.md](clocks/wrong-clocks-at-boot-charge-fees.md) | Two clocks that were wrong at a boot moved money |
@@ -388,6 +390,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [stale-cancel.md](governance/stale-cancel.md) | A late operator's cancellation spoiled the next one |
 | [stale-removal-blocks-removal.md](governance/stale-removal-blocks-removal.md) | An outdated removal kept a member from being removed |
 | [the-way-back-closed-without-a-word.md](governance/the-way-back-closed-without-a-word.md) | Three wrong answers around the way back |
+| [unrelated-call-voids-open-motion.md](governance/unrelated-call-voids-open-motion.md) | The expiry of one decided call voids unrelated open motions (open) |
 | [void-motion-says-try-again.md](governance/void-motion-says-try-again.md) | A motion that was void for good got "try again" |
 
 ## Import
@@ -559,6 +562,18 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [sudden-overload-expires-accepted.md](pool/sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
 | [transfer-between-large-accounts-is-overtaken.md](pool/transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |
 
+## Privacy
+
+| File | Bug |
+|---|---|
+| [full-disk-fused-access-log.md](privacy/full-disk-fused-access-log.md) | After a full disk, the access log joined a good line to a torn one |
+| [member-lost-outcomes-with-pruned-blocks.md](privacy/member-lost-outcomes-with-pruned-blocks.md) | A member got no outcome after 16 blocks, on nodes that keep few |
+| [older-payment-ran-again.md](privacy/older-payment-ran-again.md) | A payment from before protocol 6 ran again with another start (L7, L8) |
+| [row-of-merges-hid-a-payment.md](privacy/row-of-merges-hid-a-payment.md) | A long row of merges hid an old payment from its payee |
+| [stalled-keys-add-revived-a-key.md](privacy/stalled-keys-add-revived-a-key.md) | A stalled `keys add` brought back a key that had been revoked |
+| [treasury-showed-foreign-balances.md](privacy/treasury-showed-foreign-balances.md) | The treasury's owner read every balance from its own feed |
+| [unseen-change-of-owner.md](privacy/unseen-change-of-owner.md) | An account that changed hands unseen before protocol 6 gave its history away (L68, L69) |
+
 ## Recovery
 
 | File | Bug |
@@ -569,6 +584,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [damaged-handovers-look-like-a-loss.md](recovery/damaged-handovers-look-like-a-loss.md) | Damaged handovers made a past recovery look like a loss |
 | [draft-ignores-certificate.md](recovery/draft-ignores-certificate.md) | A draft ignored the certificate of a later block |
 | [draft-offers-needless-loss.md](recovery/draft-offers-needless-loss.md) | `recover draft` offered a loss that waiting would have avoided |
+| [empty-follower-blocks-the-draft.md](recovery/empty-follower-blocks-the-draft.md) | A follower that had lost its disk blocked the draft |
 | [expired-runs-after-accepted-loss.md](recovery/expired-runs-after-accepted-loss.md) | After an accepted loss, a payment that had expired ran by itself |
 | [fetched-block-time-stops-the-chain.md](recovery/fetched-block-time-stops-the-chain.md) | A stopped chain never resumed after validators fetched a state with another block time |
 | [from-snapshot-drops-voted-block.md](recovery/from-snapshot-drops-voted-block.md) | A successor chain dropped a block that a named node held |
@@ -620,6 +636,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [successor-beside-restored-home.md](recovery/successor-beside-restored-home.md) | `genesis from-snapshot` took a given-up snapshot beside a restored home |
 | [successor-drops-decisions.md](recovery/successor-drops-decisions.md) | A successor chain dropped the operators' holds without a word |
 | [successor-from-given-up-branch.md](recovery/successor-from-given-up-branch.md) | A successor was founded on a branch that a recovery gave up |
+| [two-false-words-prove-no-loss.md](recovery/two-false-words-prove-no-loss.md) | After two false words a recovery said that nothing was lost |
 | [unsealed-download.md](recovery/unsealed-download.md) | A damaged node took a past recovery for a second history |
 | [untagged-payments-slow-a-rolling-update.md](recovery/untagged-payments-slow-a-rolling-update.md) | One member's untagged payments slow the chain in a rolling update |
 | [void-comes-back.md](recovery/void-comes-back.md) | A later outage made new payments void |
@@ -637,6 +654,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [client-cannot-stop-vouch.md](restarts/client-cannot-stop-vouch.md) | No client could stop a false word |
 | [cure-counts-founders-clocks.md](restarts/cure-counts-founders-clocks.md) | In a smaller roster, one slow clock made a validator discard its vote record |
 | [damaged-joins-stop-recovery.md](restarts/damaged-joins-stop-recovery.md) | Damaged join numbers on every validator stopped even a recovery |
+| [damaged-votes-block-every-word.md](restarts/damaged-votes-block-every-word.md) | One damaged vote journal blocked every word, and a recovery |
 | [doubted-for-good.md](restarts/doubted-for-good.md) | A moved home stayed a copy if the change of roster lapsed |
 | [follower-cannot-stop-vouch-after-recovery.md](restarts/follower-cannot-stop-vouch-after-recovery.md) | A follower could not stop a word for a backup from before a recovery |
 | [founded-twice.md](restarts/founded-twice.md) | Founders that are all made again found the chain anew |

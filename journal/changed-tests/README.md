@@ -61,3 +61,5 @@ Each change to an existing test or judge, with its reason and a second reader's 
 | [for-0.10.0-sweep.md](for-0.10.0-sweep.md) | Changed tests for 0.10.0: the sweep and the bounds |
 | [for-0.10.0-verdicts.md](for-0.10.0-verdicts.md) | Changes to existing tests: verdicts |
 | [for-0.10.0-weights.md](for-0.10.0-weights.md) | Tests that changed with protocol 7 and its weights |
+| [for-0.10.0-comeback.md](for-0.10.0-comeback.md) | Tests that the fixes of coming back changed |
+| [for-0.10.0-privacy.md](for-0.10.0-privacy.md) | Tests changed with the fixes for members' privacy and older chains |

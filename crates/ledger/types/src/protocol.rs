@@ -145,13 +145,14 @@ pub struct Rules {
     pub weighs_honestly: bool,
     /// A read weighs the disk only if its own part of the ledger may be there, and cells weigh no more pages than they have.
     pub prices_cached_cells: bool,
-    /// Every number in a motion has a least and a largest value.
+    /// Every number in a motion has a bound, a block always holds 20 transfers, and a chunk a whole step.
     pub bounds_motions: bool,
     /// A block's sweep rewrites a bounded number of bytes.
     pub bounds_rewritten_bytes: bool,
     /// The text of an error weighs the memory that nodes keep it in, once in each block.
     pub bounds_failures: bool,
     /// A file's records count their time from its latest, and a record outlasts every repeat that had begun when its time was up.
+    /// No block holds a call that may be a copy of a payment from before protocol 6.
     pub keeps_payment_records: bool,
     /// No change of protocol or block time lands between an upgrade's decision and its height.
     pub keeps_upgrade_terms: bool,

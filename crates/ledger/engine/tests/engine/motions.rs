@@ -235,3 +235,16 @@ fn a_lying_leader_passes_only_one_of_two_drafts_of_a_call() {
     let second = chain.state.decision(first.sequence + 1).unwrap();
     assert!(second.is_none(), "the call ran twice");
 }
+
+#[test]
+#[should_panic(expected = "known issue: unrelated-call-voids-open-motion")]
+fn known_issue_a_motion_outlasts_the_expiry_of_an_unrelated_decision() {
+    let mut chain = Chain::on_v2(&accounts(3, 0));
+    let removal = Motion { expires: 100_000, ..chain.motion(Action::RemoveMembers(vec![member().public()])) };
+    assert_eq!(chain.govern(approvals(&removal, 0..2)), 2);
+    let call = json!({"add_currency": {"currency": "USD", "decimals": 2, "issuer": member().public()}});
+    assert_eq!(chain.decide(Action::Call(call.to_string())), None);
+    assert_eq!(chain.state.system().ballots.open.len(), 1);
+    chain.idle_until(chain.state.height() + 30);
+    assert_eq!(chain.govern(approvals(&removal, 2..3)), 1, "known issue: unrelated-call-voids-open-motion");
+}
