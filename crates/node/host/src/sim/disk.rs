@@ -139,6 +139,14 @@ impl DiskImage {
         }
     }
 
+    /// Damages one byte in each file of the partitions whose names end so.
+    pub fn damage_each(&mut self, suffix: &str, seed: u64) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        for (_, files) in self.0.iter_mut().filter(|(name, _)| name.ends_with(suffix)) {
+            files.values_mut().for_each(|file| flip(file, &mut random));
+        }
+    }
+
     /// Damages one byte in each of the last two files of the last partition whose name ends so.
     pub fn damage_end(&mut self, suffix: &str, seed: u64) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);

@@ -354,7 +354,7 @@ fn known_issue_damaged_consensus_storage_ends_no_process() {
         cluster.crash(3).await;
         let machine = cluster.sites[3].machine.clone();
         let mut image = machine.disk_image();
-        (0..500).for_each(|seed| image.damage_end("-packed-blocks", seed));
+        (0..500).for_each(|seed| image.damage_each("-packed-blocks", seed));
         machine.restore_disk(&image);
         machine.allow_panics(true);
         cluster.start(3).await;
