@@ -112,6 +112,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [merged-records-pass-stuck-node.md](checks/merged-records-pass-stuck-node.md) | `load --judge` passed two records, though one of them failed alone |
 | [moved-field-lost-its-invariant.md](checks/moved-field-lost-its-invariant.md) | A moved field lost its invariant |
 | [named-node-on-rival-history-passes.md](checks/named-node-on-rival-history-passes.md) | A recovery and a successor passed, though a named node was on another history |
+| [new-register-read-as-empty.md](checks/new-register-read-as-empty.md) | `migrate` read a new register as empty |
 | [new-registers-never-compared.md](checks/new-registers-never-compared.md) | Nothing compared a call or a query that reads a new register |
 | [rehearsal-waited-for-a-quorum.md](checks/rehearsal-waited-for-a-quorum.md) | A rehearsal on a chain's snapshot swept at a fraction of the pace |
 | [rehearse-counts-non-members.md](checks/rehearse-counts-non-members.md) | `rehearse` failed a right module if an account's owner was no member |
@@ -397,14 +398,19 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 | File | Bug |
 |---|---|
+| [csv-lost-empty-text.md](import/csv-lost-empty-text.md) | A CSV export lost an empty text |
+| [export-omitted-rowless-records.md](import/export-omitted-rowless-records.md) | An export left out records without a row, and the import called the file whole |
 | [genesis-drops-decisions.md](import/genesis-drops-decisions.md) | Genesis folders dropped operators' decisions in silence |
+| [import-dropped-filled-cells.md](import/import-dropped-filled-cells.md) | An import dropped filled cells |
 | [import-guesses-amounts.md](import/import-guesses-amounts.md) | `genesis import` read `1,000` as 1, and two stray quotes swallowed rows |
 | [import-keeps-escapes-and-guards.md](import/import-keeps-escapes-and-guards.md) | `genesis import` stored other programs' escapes and guards as data |
 | [import-padded-split-number.md](import/import-padded-split-number.md) | `genesis import` still read `1,000` as 1 after a space |
 | [import-revives-revoked-key.md](import/import-revives-revoked-key.md) | Export and import revived a revoked key |
 | [import-split-hold-id-and-whole-quotes.md](import/import-split-hold-id-and-whole-quotes.md) | `genesis import` took a split hold id, and dropped a memo's own quotes |
 | [import-split-number-in-a-short-row.md](import/import-split-number-in-a-short-row.md) | `genesis import` read `1,000` as 1 in a row without a memo |
+| [json-export-lost-its-note.md](import/json-export-lost-its-note.md) | An export with `--json` lost its note of payment ids |
 | [known23-killed-export-imports.md](import/known23-killed-export-imports.md) | An interrupted `export` imported as a smaller ledger |
+| [rearranged-export-lost-its-marks.md](import/rearranged-export-lost-its-marks.md) | An export that a spreadsheet had rearranged lost its marks |
 | [tools-choose-state.md](import/tools-choose-state.md) | Tools chose which state to notice |
 
 ## Membership

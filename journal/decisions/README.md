@@ -136,3 +136,4 @@ Every decision, roughly in order of time. A later one can replace an earlier one
 | [keeping-payment-records.md](keeping-payment-records.md) | For how long a payment id's record is kept |
 | [room-and-leases.md](room-and-leases.md) | What room a migration needs, and who gives way |
 | [weight-beyond-the-cache.md](weight-beyond-the-cache.md) | What a call weighs on a ledger beyond the page cache |
+| [what-an-export-lacks.md](what-an-export-lacks.md) | What an export lacks |
