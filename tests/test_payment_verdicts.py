@@ -93,8 +93,8 @@ class Case:
         self.words = ended.stderr
         return {0: "paid", 1: "refused", 4: "unknown"}[ended.returncode]
 
-    def python(self, rows, payment_id, urls, timeout):
-        client = Client(urls, self.bank.client.chain_id, patience=LONG)
+    def python(self, rows, payment_id, urls, timeout, trust_either=False):
+        client = Client(urls, self.bank.client.chain_id, patience=LONG, trust_either=trust_either)
         try:
             paid = client.pay(self.bank.key, rows, payment_id, timeout=timeout)
         except Refused as refusal:
@@ -361,6 +361,93 @@ def test_decimals_are_compared_with_the_ledgers(shared_devnet):
             assert ended.returncode == 1 and words in ended.stderr, ended.stderr
             rows = read_payments(file, dict.fromkeys(currencies.split(), 2))
             assert case.python(rows, "yen", [f"http://{node}"], LONG) == "refused" and words in case.words
+
+
+def send_sheet(case, client, text, urls, decimals=2, trust_either=False, timeout=LONG):
+    """Pays a file of CSV in MRW, and gives the verdict."""
+    (file := case.net.folder / f"{case.name}.csv").write_text(text)
+    if client == "command":
+        options = [
+            "--file",
+            file,
+            f"--decimals={decimals}",
+            "--payment-id",
+            case.name,
+            f"--timeout={timeout}s",
+        ]
+        options += ["--trust-either"] * trust_either
+        ended = attempt("tx", "send", "--key", case.bank.path, "--node", ",".join(urls), *options)
+        case.words = ended.stderr
+        return {0: "paid", 1: "refused", 3: "failed", 4: "unknown"}[ended.returncode]
+    return case.python(read_payments(file, {"MRW": decimals}), case.name, urls, timeout, trust_either)
+
+
+def with_decimals(case, decimals):
+    answer = 200, {"height": case.height() + 10**6, "result": {"decimals": decimals}}
+    return lambda path, *_: path.startswith("/v1/query") and answer
+
+
+def sheet(case, amount, count=1):
+    return "from,to,amount\n" + f"{case.bank.account},{case.bank.payee},{amount}\n" * count
+
+
+@pytest.mark.parametrize("client", ["command", "python"])
+def test_an_amount_with_a_decimal_mark_is_no_count_of_cents(shared_devnet, client):
+    case = Case(shared_devnet, client, os.urandom(6).hex())
+    for decimals, verdict, received in (2, "refused", 0), (0, "paid", 7):
+        with stand_in(shared_devnet.apis[0], with_decimals(case, decimals)) as node:
+            assert send_sheet(case, client, sheet(case, "7.00"), [f"http://{node}"], 0) == verdict, case.words
+        assert case.received() == received
+
+
+@pytest.mark.parametrize("client", ["command", "python"])
+def test_a_file_that_began_with_wrong_decimals_goes_no_further(shared_devnet, client):
+    case = Case(shared_devnet, client, os.urandom(6).hex())
+    case.interrupt()
+    with stand_in(shared_devnet.apis[0], with_decimals(case, 0)) as node:
+        assert send_sheet(case, client, sheet(case, "0.01", ROWS), [f"http://{node}"]) == "unknown"
+    assert "ledger gives it 0" in case.words and "no more of it is sent" in case.words
+    assert case.received() == 1024
+
+
+@pytest.mark.parametrize(("client", "payee"), [("command", " {}"), ("command", "'{}"), ("python", " {}")])
+def test_a_list_that_began_with_its_quoted_cells_as_they_stand_is_the_same_list(shared_devnet, client, payee):
+    case = Case(shared_devnet, client, os.urandom(6).hex())
+    payee = payee.format(case.bank.payee)
+    rows = [*case.rows(ROWS - 1), calls.transfer(case.bank.account, payee, 1)]
+
+    def has_begun():
+        case.send(rows, [losing_later_envelopes], timeout=SHORT)
+        return case.summary() == (1024, 1)
+
+    eventually("the first envelope", has_begun)
+    text = sheet(case, "0.01", ROWS - 1) + f'"{case.bank.account}","{payee}"," 0.01"\n'
+    with stand_in(shared_devnet.apis[0], with_decimals(case, 2)) as node:
+        # The last row names no account.
+        assert (
+            send_sheet(case, client, text, [f"http://{node}"])
+            == {"command": "failed", "python": "paid"}[client]
+        ), case.words
+    assert case.received() == ROWS - 1
+
+
+@pytest.mark.parametrize("client", ["command", "python"])
+def test_one_of_two_trusted_nodes_says_that_the_ledger_has_no_decimals_only_alone(shared_devnet, client):
+    case, apis = Case(shared_devnet, client, os.urandom(6).hex()), shared_devnet.apis
+    with stand_in(apis[0], refusing("/v1/query", 400, "bad-query")) as silent:
+        with stand_in(apis[1], lambda *_: (502, b"down")) as down:
+            urls = [f"http://{silent}", f"http://{down}"]
+            assert send_sheet(case, client, sheet(case, "0.07"), urls, trust_either=True) == "paid", (
+                case.words
+            )
+        case.name += "-yen"
+        with stand_in(apis[1], with_decimals(case, 0)) as other:
+            urls = [f"http://{silent}", f"http://{other}"]
+            assert (
+                send_sheet(case, client, sheet(case, "3"), urls, trust_either=True, timeout=2 * SHORT)
+                == "unknown"
+            )
+    assert case.received() == 7
 
 
 def test_the_dashboard_finds_a_payment_id_and_names_a_repeat(shared_devnet):

@@ -176,6 +176,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [feed-skips-on-successor.md](clients/feed-skips-on-successor.md) | The feed skipped a successor chain's first blocks |
 | [feed-skips-payment-by-alias.md](clients/feed-skips-payment-by-alias.md) | A filtered feed skipped a payment that named a converting account |
 | [feed-two-losses.md](clients/feed-two-losses.md) | After two accepted losses, the feed named the wrong height |
+| [files-after-the-first-fixes.md](clients/files-after-the-first-fixes.md) | The first fixes to paying files left wrong amounts, and stopped sound files |
 | [files-paid-otherwise-than-meant.md](clients/files-paid-otherwise-than-meant.md) | Files were paid otherwise than they were meant |
 | [finished-file-paid-its-start-again.md](clients/finished-file-paid-its-start-again.md) | A finished file paid its start again, and an answered repeat ran |
 | [forked-client-crosses-answers.md](clients/forked-client-crosses-answers.md) | A Python client that was used after a fork took another payment's outcome |

@@ -64,3 +64,4 @@ Each change to an existing test or judge, with its reason and a second reader's 
 | [for-0.10.0-comeback.md](for-0.10.0-comeback.md) | Tests that the fixes of coming back changed |
 | [for-0.10.0-privacy.md](for-0.10.0-privacy.md) | Tests changed with the fixes for members' privacy and older chains |
 | [for-0.10.0-offline.md](for-0.10.0-offline.md) | Tests that changed with the fixes for imports and exports |
+| [for-0.10.0-files.md](for-0.10.0-files.md) | Tests that changed with the second fixes to paying files |

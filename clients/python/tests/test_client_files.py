@@ -44,6 +44,9 @@ def test_each_file_is_paid_as_it_was_meant_or_refused(tmp_path, case):
         texts = read_payments(file, case.get("decimals", 2), **options)
         return [list(json.loads(text)["transfer"].values()) for text in texts]
 
+    if "finishes" in case:
+        texts = read_payments(file, 2).verbatim()
+        assert [list(json.loads(text)["transfer"].values()) for text in texts] == case["finishes"]
     if "refused" in case:
         with pytest.raises(ValueError, match=case["refused"]):
             paid()

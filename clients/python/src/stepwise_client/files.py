@@ -18,16 +18,30 @@ UNNAMED = "a column without a name"
 DEFAULT_CURRENCY = "MRW"
 # Padding, an invisible character, a long number that a spreadsheet has rounded, a guard against spreadsheets, or HTML's escapes.
 DAMAGED = re.compile(
-    r"^\s|\s$|[\0\u200b\ufeff]|^\d+([.,]\d+)?[eE]\+\d+$|^['`]|^=?\".*\"$|&(#\d+|#[xX][0-9a-fA-F]+);"
+    r"^\s|\s$|[\0\u200b\ufeff]|^\d+([.,]\d+)?[eE]\+\d+$|^['`]|^=\".*\"$|^\"([^\"]|\"\")*\"$"
+    r"|&(#\d+|#[xX][0-9a-fA-F]+);"
 )
 
 
 class Payments(list[str]):
     """A file's calls. `pay` compares `decimals`, with which each currency's amounts were scaled, with the ledger's."""
 
-    def __init__(self, calls: Iterable[str], decimals: Mapping[str, int]) -> None:
+    def __init__(
+        self, calls: Iterable[str], decimals: Mapping[str, int], verbatim: Mapping[int, tuple[str, str]]
+    ) -> None:
         super().__init__(calls)
-        self.decimals = decimals
+        self.decimals, self._verbatim = decimals, verbatim
+
+    def verbatim(self) -> list[str] | None:
+        """Gives the calls with each cell as it stands, if those are others. A call that has been replaced stays so.
+
+        The command of 0.9.0 sent these, and a list that has begun can be finished only with the same calls.
+        """
+        calls = list(self)
+        for place, (call, as_it_stands) in self._verbatim.items():
+            if calls[place : place + 1] == [call]:
+                calls[place] = as_it_stands
+        return calls if calls != self else None
 
 
 def read_payments(
@@ -53,7 +67,8 @@ def read_payments(
     renamed |= {name.strip().lower(): "" for name in ignore}
     mark, has_total = "," if decimal_comma else ".", expect_total is not None
     calls, totals, used = [], Counter[str](), {}
-    for line, row, unended in _rows(text, renamed, has_total):
+    verbatim, scaled = {}, {}
+    for line, row, cells, unended in _rows(text, renamed, has_total):
         currency = row.get("currency", DEFAULT_CURRENCY).strip()
         try:
             if not isinstance(decimals, int) and currency not in decimals:
@@ -65,16 +80,31 @@ def read_payments(
         except ValueError as error:
             raise ValueError(f"line {line}: {error}") from None
         totals[currency] += int(fields["amount"])
-        calls.append(json.dumps({"transfer": fields}, ensure_ascii=False, separators=(",", ":")))
+        # No count of the smallest unit has a decimal mark.
+        if used[currency] or mark in row["amount"]:
+            scaled[currency] = used[currency]
+        calls.append(_transfer(fields))
+        as_it_stands = {field: cells[field] for field in fields} | {"amount": fields["amount"]}
+        if as_it_stands != fields:
+            verbatim[len(calls) - 1] = calls[-1], _transfer(as_it_stands)
     if not calls:
         raise ValueError("the file holds no payments")
     if len(used) > 1 and isinstance(decimals, int) and decimals:
         raise ValueError(
             f"the file has the currencies {sorted(used)}, so give the decimals of each, as in {used}"
         )
+    if decimals == 0 and scaled:
+        raise ValueError(
+            f"amounts in {sorted(scaled)} have a decimal mark, so they do not count the smallest unit; give the decimals"
+            " of each currency, as in {'EUR': 2, 'JPY': 0}"
+        )
     if expect_total is not None:
         _check_totals(totals, expect_total)
-    return Payments(calls, {currency: count for currency, count in used.items() if count})
+    return Payments(calls, scaled, verbatim)
+
+
+def _transfer(fields: Mapping[str, str]) -> str:
+    return json.dumps({"transfer": fields}, ensure_ascii=False, separators=(",", ":"))
 
 
 def _check_whole(row: Mapping[str, str], last_field: str, decimals: int, mark: str, has_total: bool) -> None:
@@ -98,8 +128,11 @@ def _check_totals(totals: Counter[str], expected: int | Mapping[str, int]) -> No
 
 def _rows(
     text: str, renamed: Mapping[str, str], has_total: bool
-) -> Iterator[tuple[int, dict[str, str], str | None]]:
-    """Gives each row's line and filled cells by field, and its last field if the file stops in that with nothing to end it."""
+) -> Iterator[tuple[int, dict[str, str], dict[str, str], str | None]]:
+    """Gives each row's line, its filled cells by field, and all its cells as they stand.
+
+    With them comes its last field, if the file stops in that with nothing to end it.
+    """
     lines = io.StringIO(text, newline="")
     above, delimiter, names = _header(lines, renamed)
     if absent := [name for name in renamed if name not in names]:
@@ -121,11 +154,13 @@ def _rows(
                 raise ValueError(
                     f"line {line}: a quoted cell goes on over lines that may be rows of their own"
                 )
+            as_they_stand = dict(zip(fields, cells))
             if _has_spaced_separators(cells, delimiter):
                 cells[1:] = [cell.removeprefix(" ") for cell in cells[1:]]
             is_ended = lines.tell() < len(text) or text.endswith(("\n", "\r", '"'))
             row = {field: cell for field, cell in zip(fields, cells) if field and cell.strip()}
-            yield line, row, None if is_ended else fields[-1]
+            # A column without a name has nothing to lose.
+            yield line, row, as_they_stand, None if is_ended or fields[-1] == UNNAMED else fields[-1]
     except csv.Error as error:
         raise ValueError(f"line {above + reader.line_num}: {error}") from None
 

@@ -309,7 +309,7 @@ class Nodes:
                 if isinstance(answer, Refused):
                     alike = refusing.setdefault((answer.type, answer.kept_height), set())
                     alike.add(node)
-                    if len(alike) >= max(self._must_refuse(answer), self._fewest_deciding):
+                    if len(alike) >= self._must_refuse(answer) and self._decide(alike, pruned, deadline):
                         raise answer
                     unconfirmed[node] = f"too few nodes confirm its refusal, {answer}"
                 elif not isinstance(answer, Setback):
@@ -337,6 +337,15 @@ class Nodes:
                         return part
             time.sleep(PAUSE_SECONDS)
         raise (OtherHistory if len(differing) >= self.deciding else Unavailable)(self._troubles(unconfirmed))
+
+    def _decide(self, refusing: set[_Node], pruned: set[_Node], deadline: float) -> bool:
+        """Whether these nodes' refusal stands. One of two stands in only while the other cannot answer."""
+        if len(refusing) >= self.deciding:
+            return True
+        others = set(self._nodes) - refusing - pruned
+        return len(refusing) >= self._fewest_deciding and all(
+            self._is_out_of_service(it, deadline) for it in others
+        )
 
     def _round(
         self,

@@ -104,6 +104,15 @@ class PayRun:
         if isinstance(calls, str) or not calls:
             raise ValueError("give a list of one call or more")
         self._nodes, self._chain_id, self._key = nodes, chain_id, key
+        self._take(payment_id, calls)
+        self._verbatim = calls.verbatim() if isinstance(calls, Payments) else None
+        self._decimals = calls.decimals if isinstance(calls, Payments) else {}
+        self._patience = self._deadline = 0.0
+        self._refusal = ""
+        # The tag of the history that the outcomes are of, and the latest block among them.
+        self._tag, self._latest = b"", 0
+
+    def _take(self, payment_id: str, calls: Sequence[str]) -> None:
         self._parts: list[_Part] = []
         for place, rows in enumerate(_cut(calls)):
             check_payment_id(name := id_at(payment_id, place))
@@ -111,11 +120,6 @@ class PayRun:
                 _Part(name, rows.start, calls[rows], hashlib.sha256(framed(calls[rows])).digest())
             )
         self._mark = mark_of([it.digest for it in self._parts]) if len(self._parts) > 1 else ONLY_ENVELOPE
-        self._decimals = calls.decimals if isinstance(calls, Payments) else {}
-        self._patience = self._deadline = 0.0
-        self._refusal = ""
-        # The tag of the history that the outcomes are of, and the latest block among them.
-        self._tag, self._latest = b"", 0
 
     def finish(self, patience: float, progress: Callable[[int], object]) -> list[Paid]:
         """Sends what has not run, until each call has an outcome, or none has got one for `patience` seconds."""
@@ -197,11 +201,17 @@ class PayRun:
         doubted = None
         while True:
             self._renew()
-            self._learn(self._parts[0], height)
+            self._learn_first(height)
             if (self._is_bound() or doubted is not None) and self._survey(height):
+                if any(part.open for part in self._parts) and (doubt := self._doubt_of_decimals(height)):
+                    raise _Stuck(
+                        f"{doubt}. This list has begun with those amounts, so no more of it is sent. Correct what it"
+                        " has paid. Once its last copies have expired, send what has not run under a new id"
+                    )
                 return
             self._check_new_id(height)
-            self._check_decimals(height)
+            if doubt := self._doubt_of_decimals(height):
+                raise _Final(MALFORMED[0], doubt)
             if not (found := self._vet(height, doubted or 0)):
                 return
             index, refusal = found
@@ -212,6 +222,20 @@ class PayRun:
                 raise refusal
             doubted, self._refusal = index, f"; its check was refused with {refusal}"
             height = self._tip_after(self._nodes.agreed_tip(self._renew())[0])[0]
+
+    def _learn_first(self, height: int) -> None:
+        """Reads the first record. If it is of the file's cells as they stand, the run goes on with those."""
+        first = self._parts[0]
+        try:
+            self._learn(first, height)
+        except _Final:
+            if not self._verbatim:
+                raise
+            self._take(first.payment_id, self._verbatim)
+            self._verbatim = None
+            self._learn(self._parts[0], height)
+            if not self._is_bound():
+                raise
 
     def _survey(self, height: int) -> bool:
         """Reads every record, and says whether the list has begun.
@@ -254,8 +278,8 @@ class PayRun:
                     UNSAFE, f"the payment id {name!r} belongs to the file {later[1]!r}; choose another"
                 )
 
-    def _check_decimals(self, height: int) -> None:
-        """Refuses a file whose amounts were read with other decimals than the ledger's."""
+    def _doubt_of_decimals(self, height: int) -> str | None:
+        """Says so if a file's amounts were read with other decimals than the ledger's."""
         for currency, used in self._decimals.items():
             query = Request(
                 "/v1/query", {"min_height": height}, json.dumps({"currency": {"currency": currency}})
@@ -269,10 +293,10 @@ class PayRun:
                     continue
                 raise
             if own not in (None, used):
-                raise _Final(
-                    MALFORMED[0],
-                    f"amounts in {currency!r} were read with {used} decimals, and the ledger gives it {own}",
+                return (
+                    f"amounts in {currency!r} were read with {used} decimals, and the ledger gives it {own}"
                 )
+        return None
 
     def _vet(self, height: int, start: int) -> tuple[int, Refused] | None:
         """Finds the first envelope from `start` on that the deciding nodes would refuse.

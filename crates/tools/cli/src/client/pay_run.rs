@@ -8,9 +8,9 @@ use crate::{
 use anyhow::{Context, anyhow, bail};
 use serde::Serialize;
 use serde_json::{Value, json};
-use std::{collections::BTreeMap, fmt, path::Path};
+use std::{cell::Cell, collections::BTreeMap, fmt, path::Path};
 use stepwise_client::{
-    Error, Nodes, Tip,
+    Client, Error, Nodes, Tip,
     pay_run::PayRun,
     payment::MemberKey,
     payment_ids::{Stop, check_payment_id},
@@ -22,6 +22,9 @@ use stepwise_types::{
 };
 
 const REPEAT: &str = "Run the same command again, which pays nothing twice";
+
+const BEGUN_IN_DOUBT: &str = "This file has begun with those amounts, so no more of it is sent. If they are wrong, correct \
+    what it has paid. Once its last copies have expired, send what has not run under a new id";
 
 /// A file of payments, and who sends it.
 pub struct Sending<'a> {
@@ -63,25 +66,43 @@ impl Sending<'_> {
     pub async fn run(self, connection: &Connection, output: Output) -> anyhow::Result<()> {
         let Self { file, options, payment_id, keys, member, chain_id } = self;
         let unsent = || format!("nothing of {} was sent this time", file.display());
-        let payments = read_payments(file, options).with_context(unsent)?;
+        let mut payments = read_payments(file, options).with_context(unsent)?;
         let nodes = connection.for_reading()?;
         let prepared = async {
             let tip = nodes.tip(|served| chain_id.is_none_or(|named| named == *served)).await?;
             let key = MemberKey::find(&nodes.renewed(), tip, keys, member, &payments.calls[0]).await?;
             check_payment_id(payment_id)?;
-            // What has begun is finished as it is, whatever has become of its currencies.
-            if let Err(doubt) = payments.check_decimals(&ledgers_decimals(&nodes, tip, &payments).await?)
-                && nodes.renewed().payment_record(tip, key.member, payment_id).await?.is_none()
-            {
-                bail!(doubt);
+            match payments.verbatim() {
+                Some(calls) if PayRun::new(&key, payment_id, &calls)?.has_begun(&nodes, tip).await? => {
+                    Ok((tip, key, Some(calls)))
+                }
+                _ => anyhow::Ok((tip, key, None)),
             }
-            Ok((tip, key))
         };
-        let (tip, key) = prepared.await.map_err(|error| match is_inconclusive(&error) {
-            true => Exit::Retryable(text::plain(&format!("{}: {error:#}. {REPEAT}", unsent()))).into(),
-            false => error.context(unsent()),
-        })?;
+        let stopped = |error: anyhow::Error| -> anyhow::Error {
+            match is_inconclusive(&error) {
+                true => Exit::Retryable(text::plain(&format!("{}: {error:#}. {REPEAT}", unsent()))).into(),
+                false => error.context(unsent()),
+            }
+        };
+        let prepared = prepared.await;
+        if !matches!(prepared, Ok((_, _, Some(_)))) {
+            payments.check_cells().with_context(unsent)?;
+        }
+        let (tip, key, begun) = prepared.map_err(stopped)?;
+        if let Some(calls) = begun {
+            payments.calls = calls;
+        }
         let mut run = PayRun::new(&key, payment_id, &payments.calls).with_context(unsent)?;
+        let decimals = ledgers_decimals(&nodes, tip, &payments).await.map_err(|it| stopped(it.into()))?;
+        if let Err(doubt) = payments.check_decimals(&decimals) {
+            if !run.has_begun(&nodes, tip).await.map_err(|it| stopped(it.into()))? {
+                return Err(anyhow!(doubt).context(unsent()));
+            }
+            note(format_args!("{}", text::plain(&doubt.to_string())));
+            let advice = format!(". {BEGUN_IN_DOUBT}");
+            return Report::of(payment_id, key.member, payments.lines, run.outcomes).show(output, &advice);
+        }
         let totals =
             payments.totals().map(|totals| format!(", which add up to {totals} in the smallest unit"));
         note(format_args!(
@@ -105,7 +126,7 @@ impl Sending<'_> {
             }
             Err(reused @ Stop::Reused(_)) => bail!(
                 "{reused}. If this file has changed since it was first sent, send the first one again to finish it and \
-                 see what it paid. Then send only the rest, under a new id"
+                 see what it paid, which `tx status --payment-id` shows too. Then send only the rest, under a new id"
             ),
             Err(Stop::Unsafe(cause)) => return Err(anyhow!(cause).context(unsent())),
             Err(Stop::Stuck(cause)) => format!(": {cause}"),
@@ -130,12 +151,27 @@ async fn ledgers_decimals(
     let mut known = BTreeMap::new();
     for currency in payments.scaled_currencies() {
         let request = json!({ "currency": { "currency": currency } }).to_string();
-        let row: Value = match nodes.renewed().query(&request, tip.height).await {
-            Ok(answer) => serde_json::from_str(answer.result.get()).unwrap_or_default(),
-            Err(error) if error.is(Cause::BadQuery) || error.is(Cause::Forbidden) => continue,
-            Err(error) => return Err(error),
+        // Nodes that all forbid the query say nothing, but one may be alone in having withdrawn the certificate.
+        let was_forbidden = Cell::new(false);
+        let agreed = async |forbidden_is_silent: bool| {
+            let ask = async |client: Client| match client.query(&request, tip.height).await {
+                Ok(answer) => {
+                    let row: Value = serde_json::from_str(answer.result.get()).unwrap_or_default();
+                    Ok(row["decimals"].as_u64().and_then(|it| u8::try_from(it).ok()))
+                }
+                Err(error) if error.is(Cause::BadQuery) => Ok(None),
+                Err(error) if error.is(Cause::Forbidden) && forbidden_is_silent => {
+                    was_forbidden.set(true);
+                    Ok(None)
+                }
+                Err(error) => Err(error),
+            };
+            nodes.renewed().deciding(async |nodes: Nodes| nodes.agree(&ask).await).await
         };
-        let decimals = row["decimals"].as_u64().and_then(|it| it.try_into().ok());
+        let decimals = match agreed(true).await {
+            Err(_) if was_forbidden.get() => agreed(false).await?,
+            decimals => decimals?,
+        };
         known.extend(decimals.map(|decimals| (currency.to_owned(), decimals)));
     }
     Ok(known)

@@ -28,6 +28,15 @@ impl PartialEq for Objection {
 }
 
 impl PayRun<'_> {
+    /// Whether the ledger has tied the id to this very list. If so, it reads what has run. It sends nothing.
+    pub async fn has_begun(&mut self, nodes: &Nodes, tip: Tip) -> Result<bool, Stop> {
+        match self.learn(nodes, tip, 0..1).await {
+            Ok(()) if self.is_bound() => self.survey(nodes, tip).await.map(|()| true),
+            Ok(()) | Err(Stop::Reused(_)) => Ok(false),
+            Err(stop) => Err(stop),
+        }
+    }
+
     /// Reads what has run. If nothing has, it has the nodes check every call, since an id cannot be tied to a mended list.
     ///
     /// An earlier try may have sent the list, and nodes that are behind may know neither that nor its key or its calls.

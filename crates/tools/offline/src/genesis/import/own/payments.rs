@@ -58,6 +58,19 @@ pub struct Payments {
     currencies: BTreeMap<String, Currency>,
     /// Whether the user has given each currency its own decimals.
     has_own_decimals: bool,
+    /// By place, the calls that differ or are in doubt unless each quoted cell is taken as it stands.
+    verbatim: BTreeMap<usize, String>,
+    /// What is wrong with quoted cells.
+    doubts: Vec<String>,
+}
+
+/// What a line gives.
+#[derive(Default)]
+struct Row {
+    call: String,
+    /// Its call with each quoted cell as it stands, if that is another or is in doubt.
+    verbatim: Option<String>,
+    doubt: Option<String>,
 }
 
 /// The rows in one currency.
@@ -67,6 +80,8 @@ struct Currency {
     decimals: u8,
     /// In the smallest unit.
     total: u128,
+    /// Whether any of its amounts has a decimal mark, which no count of the smallest unit has.
+    has_mark: bool,
 }
 
 impl Payments {
@@ -81,24 +96,39 @@ impl Payments {
 
     /// The currencies whose amounts the file does not give in the smallest unit.
     pub fn scaled_currencies(&self) -> impl Iterator<Item = &str> {
-        self.currencies.iter().filter(|(_, it)| it.decimals > 0).map(|(name, _)| name.as_str())
+        self.currencies.iter().filter(|(_, it)| it.decimals > 0 || it.has_mark).map(|(name, _)| name.as_str())
     }
 
-    /// Refuses amounts that were read with other decimals than the ledger's. One number serves several currencies only
-    /// if the ledger confirms it for each.
+    /// The calls with each quoted cell as it stands, if those are others or are in doubt. Release 0.9.0 sent these, and
+    /// a list that has begun can be finished only with the same calls.
+    pub fn verbatim(&self) -> Option<Vec<String>> {
+        let call = |(place, call)| self.verbatim.get(&place).unwrap_or(call).clone();
+        (!self.verbatim.is_empty()).then(|| self.calls.iter().enumerate().map(call).collect())
+    }
+
+    /// Refuses quoted cells that are in doubt. No file may begin without this.
+    pub fn check_cells(&self) -> Result<(), Error> {
+        self.doubts.is_empty().then_some(()).ok_or_else(|| Error::Refused(self.doubts.join("\n")))
+    }
+
+    /// Refuses amounts that were read with other decimals than the ledger's. One number serves several currencies, and 0
+    /// serves amounts that have decimals, only if the ledger confirms it.
     pub fn check_decimals(&self, of_ledger: &BTreeMap<String, u8>) -> Result<(), Error> {
+        let has_several = self.currencies.len() > 1;
         for name in self.scaled_currencies() {
             let used = self.currencies[name].decimals;
             let doubt = match of_ledger.get(name) {
                 Some(own) if *own != used => format!("the ledger gives it {own}"),
-                None if self.currencies.len() > 1 && !self.has_own_decimals => {
+                None if (has_several || used == 0) && !self.has_own_decimals => {
                     "the ledger does not say how many it has".to_owned()
                 }
                 _ => continue,
             };
+            let advice =
+                if has_several || self.has_own_decimals { "Give" } else { "Correct --decimals, or give" };
             return Err(Error::Refused(format!(
-                "amounts in {} would be read with {used} decimals, and {doubt}. Correct --decimals, or give each \
-                 currency its decimals in --map, with `by = \"currency\"`",
+                "amounts in {} would be read with {used} decimals, and {doubt}. {advice} each currency its decimals \
+                 in --map, with `by = \"currency\"`",
                 shown(name)
             )));
         }
@@ -106,7 +136,8 @@ impl Payments {
     }
 }
 
-/// Reads a whole file, and refuses it if any line is in doubt.
+/// Reads a whole file, and refuses it if any line is in doubt. What only the ledger can settle is left to
+/// [`Payments::check_cells`] and [`Payments::check_decimals`].
 pub fn read_payments(path: &Path, options: &PaymentOptions) -> Result<Payments, Error> {
     let failed = || Error::io(format!("cannot read {}", path.display()));
     let file = File::open(path).map_err(failed())?;
@@ -141,17 +172,25 @@ pub fn read_payments(path: &Path, options: &PaymentOptions) -> Result<Payments, 
         meter.set(lines.bytes());
         let read = match &sheet {
             Some(sheet) => transfer(sheet, &line, &map, options, &mut payments.currencies),
-            None => call(&line.text),
+            None => call(&line.text).map(|call| call.map(|call| Row { call, ..Row::default() })),
         };
         match read {
-            Ok(call) => {
-                payments.lines.extend(call.is_some().then_some(line.number));
-                payments.calls.extend(call);
+            Ok(None) => {}
+            Ok(Some(Row { call, verbatim, doubt })) => {
+                let doubt = doubt.filter(|_| payments.doubts.len() < MAX_BAD_LINES);
+                payments.doubts.extend(doubt.map(|cause| Error::line(line.number, cause).to_string()));
+                payments.verbatim.extend(verbatim.map(|it| (payments.calls.len(), it)));
+                payments.lines.push(line.number);
+                payments.calls.push(call);
             }
-            Err(cause) => errors.push(Error::line(line.number, cause).to_string()),
+            Err(cause) => {
+                errors.append(&mut payments.doubts);
+                errors.push(Error::line(line.number, cause).to_string());
+            }
         }
     }
     if !errors.is_empty() {
+        errors.append(&mut payments.doubts);
         return Err(Error::Refused(errors.join("\n")));
     } else if payments.calls.is_empty() {
         return Err(Error::Refused("the file holds no payments".to_owned()));
@@ -203,16 +242,19 @@ fn transfer(
     map: &Map,
     options: &PaymentOptions,
     currencies: &mut BTreeMap<String, Currency>,
-) -> Result<Option<String>, String> {
+) -> Result<Option<Row>, String> {
     let has_total = options.expect_total.is_some();
     let Some(cells) = sheet.cells((&line.text, true), has_total)? else { return Ok(None) };
     let is_spaced = has_spaced_separators(&cells, sheet.delimiter);
-    let mut row = BTreeMap::new();
+    let (mut row, mut quoted) = (BTreeMap::new(), BTreeMap::<&str, &str>::new());
     for (place, (field, cell)) in sheet.fields.iter().zip(&cells).enumerate() {
         let text = cell.text.strip_prefix(' ').filter(|_| is_spaced && place > 0).unwrap_or(&cell.text);
         match field.as_deref().filter(|_| !text.trim().is_empty()) {
             Some("") => return Err(format!("{} stands in a column without a name", shown(text.trim()))),
-            Some(field) => drop(row.insert(field, text)),
+            Some(field) => {
+                row.insert(field, text);
+                quoted.extend(cell.quoted.then_some((field, &cell.text[..])));
+            }
             None => {}
         }
     }
@@ -228,7 +270,8 @@ fn transfer(
             Some("amount") => {
                 has_total || has_all_decimals(cell_of("amount").unwrap_or(""), notation_of("amount")?)
             }
-            Some(_) => false,
+            // A column without a name has nothing to lose.
+            Some(field) => field.is_empty(),
             None => has_total,
         };
         if !is_whole {
@@ -242,16 +285,28 @@ fn transfer(
     if let Some(field) = NEEDED.into_iter().find(|field| !row.contains_key(field)) {
         return Err(format!("`{field}` is empty; if this is a total or a note, remove the line"));
     }
-    let mut fields = Vec::new();
+    let (mut fields, mut verbatim, mut doubt) = (Vec::new(), Vec::new(), None);
     for field in NEEDED.into_iter().chain(row.keys().copied().filter(|field| !NEEDED.contains(field))) {
-        let value = match field == "amount" || map.amounts.contains_key(field) {
-            true => amount(field, row[field].trim(), notation_of(field)?)?,
-            false => text(field, row[field])?.to_owned(),
+        let is_amount = field == "amount" || map.amounts.contains_key(field);
+        let as_it_stands = quoted.get(field).copied().filter(|_| !is_amount);
+        let value = match (is_amount, as_it_stands) {
+            (true, _) => amount(field, row[field].trim(), notation_of(field)?)?,
+            // A number that has lost digits is wrong even in a list that has begun.
+            (_, Some(cell)) if damage(cell.trim()).is_none() => match text(field, row[field]) {
+                Ok(text) => text.to_owned(),
+                Err(cause) => {
+                    doubt.get_or_insert(cause);
+                    cell.to_owned()
+                }
+            },
+            _ => text(field, row[field])?.to_owned(),
         };
         if field == "amount" {
-            let (name, (_, decimals)) =
+            let (name, (mark, decimals)) =
                 (cell_of("currency").unwrap_or(DEFAULT_CURRENCY), notation_of(field)?);
-            let currency = currencies.entry(name.to_owned()).or_insert(Currency { decimals, total: 0 });
+            let currency =
+                currencies.entry(name.to_owned()).or_insert(Currency { decimals, ..Currency::default() });
+            currency.has_mark |= row[field].contains(mark);
             let sum = value.parse().ok().and_then(|amount| currency.total.checked_add(amount));
             let refuse = || format!("`amount` is {}, which is negative or too large", shown(row[field]));
             currency.total = sum.ok_or_else(refuse)?;
@@ -259,9 +314,16 @@ fn transfer(
                 return Err(format!("earlier amounts in {} have other decimals", shown(name)));
             }
         }
-        fields.push(format!("{}:{}", Value::from(field), Value::from(value)));
+        verbatim.push((field, as_it_stands.map_or_else(|| value.clone(), str::to_owned)));
+        fields.push((field, value));
     }
-    Ok(Some(format!("{{\"transfer\":{{{}}}}}", fields.join(","))))
+    let verbatim = (verbatim != fields || doubt.is_some()).then(|| transfer_of(verbatim));
+    Ok(Some(Row { call: transfer_of(fields), verbatim, doubt }))
+}
+
+fn transfer_of(fields: Vec<(&str, String)>) -> String {
+    let member = |(field, value): (&str, String)| format!("{}:{}", Value::from(field), Value::from(value));
+    format!("{{\"transfer\":{{{}}}}}", Vec::from_iter(fields.into_iter().map(member)).join(","))
 }
 
 /// Whether the row has a space after each separator, apart from those before a cell that is empty or needs quotes.
@@ -292,7 +354,7 @@ fn text<'t>(field: &str, cell: &'t str) -> Result<&'t str, String> {
     // Another account's id may differ in just its padding.
     let text = if NEEDED.contains(&field) { cell } else { cell.trim() };
     let is_guarded = match text.strip_prefix('"') {
-        Some(rest) => rest.ends_with('"'),
+        Some(rest) => rest.strip_suffix('"').is_some_and(|inner| !inner.replace("\"\"", "").contains('"')),
         None => is_marked(text),
     };
     let doubt = if text.contains(['\0', '\u{200b}', '\u{feff}']) {

@@ -1,6 +1,6 @@
 //! Runs the files of payments that the Python client's reader must treat alike.
 
-use super::{PaymentOptions, read_payments};
+use super::{PaymentOptions, Payments, read_payments};
 use serde::Deserialize;
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -16,11 +16,12 @@ struct Case {
     #[serde(default)]
     ignore: Vec<String>,
     pays: Option<Vec<Vec<String>>>,
+    finishes: Option<Vec<Vec<String>>>,
     refused: Option<String>,
 }
 
 impl Case {
-    fn read(&self) -> Result<Vec<String>, crate::Error> {
+    fn payments(&self) -> Result<Payments, crate::Error> {
         let mut map = format!("ignore = {:?}\n", self.ignore);
         let decimals = match &self.decimals {
             Some(each @ toml::Value::Table(_)) => {
@@ -36,7 +37,12 @@ impl Case {
         let expect_total =
             self.total.as_ref().map(|it| it.to_string().replace(['{', '}', ' '], "").parse().unwrap());
         let options = PaymentOptions { decimals, decimal_comma: false, map: Some(named), expect_total };
-        let payments = read_payments(&file, &options)?;
+        read_payments(&file, &options)
+    }
+
+    fn read(&self) -> Result<Vec<String>, crate::Error> {
+        let payments = self.payments()?;
+        payments.check_cells()?;
         payments.check_decimals(&BTreeMap::new())?;
         Ok(payments.calls)
     }
@@ -51,6 +57,10 @@ fn fields(call: &str) -> Vec<String> {
 #[test]
 fn each_file_is_paid_as_it_was_meant_or_refused() {
     for (name, case) in toml::from_str::<BTreeMap<String, Case>>(CASES).unwrap() {
+        if let Some(rows) = &case.finishes {
+            let calls = case.payments().unwrap().verbatim().unwrap();
+            assert_eq!(&Vec::from_iter(calls.iter().map(|it| fields(it))), rows, "{name}");
+        }
         match (case.read(), &case.refused) {
             (Ok(calls), _) => {
                 assert_eq!(Some(calls.iter().map(|it| fields(it)).collect()), case.pays, "{name}")
