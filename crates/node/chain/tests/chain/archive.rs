@@ -194,6 +194,22 @@ fn a_bad_sector_in_the_base_beside_a_damaged_state_loses_no_snapshot() {
 }
 
 #[test]
+fn a_bad_sector_in_what_describes_the_base_loses_no_snapshot() {
+    for (folder, name) in [("100", "snapshot.json"), ("100", "genesis.json"), ("100/history", "headers-")] {
+        let follower = Follower::at(100);
+        let files = fs::read_dir(follower.snapshots.path().join(folder)).unwrap().map(Result::unwrap);
+        let named = files.filter(|it| it.file_name().to_string_lossy().starts_with(name));
+        let path = named.map(|it| it.path()).max().unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.chunks_mut(4096).next_back().unwrap().fill(0xa5);
+        fs::write(path, bytes).unwrap();
+        damage(&follower.machine);
+        follower.assert_archived(&follower.repair());
+        assert_eq!(follower.folders(), ["100", "108"], "{name}");
+    }
+}
+
+#[test]
 fn a_snapshot_that_cannot_be_made_is_an_alarm_until_an_earlier_one_is_supplied() {
     let (follower, other) = (Follower::at(100), Follower::at(50));
     damage_snapshot(&follower.snapshots.path().join("100"));

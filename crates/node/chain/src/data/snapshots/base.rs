@@ -116,7 +116,8 @@ impl Data {
                 Some(child) => Some(child.parent),
                 None => history.header(base)?.map(|header| header.hash()),
             };
-            if header_of(dir, base).is_some_and(|header| Some(header.hash()) == ours) {
+            let header = header_of(dir, base).or_else(|| mend(dir, base).then(|| header_of(dir, base))?);
+            if header.is_some_and(|header| Some(header.hash()) == ours) {
                 return Ok(Some(base));
             }
         }
@@ -187,6 +188,18 @@ fn before_migration(state: &State) -> Option<Height> {
     state.system().migration.as_ref().map(|it| it.enacted_at - 1)
 }
 
+/// Says whether the snapshot had a sector that could be mended.
+fn mend(dir: &Path, height: Height) -> bool {
+    let has_mended = parity::mend(&folder(dir, height));
+    if has_mended {
+        tracing::error!(
+            height,
+            "a snapshot of the archive had bad sectors, which are mended; check the disk"
+        );
+    }
+    has_mended
+}
+
 /// Mends a damaged snapshot, or else sets it aside. If an audit needs it, it is owed again.
 fn unless_damaged(
     dir: &Path,
@@ -195,11 +208,7 @@ fn unless_damaged(
 ) -> Result<Option<Snapshot>> {
     let folder = folder(dir, height);
     let mut opened = open(&folder);
-    if opened.is_err() && parity::mend(&folder) {
-        tracing::error!(
-            height,
-            "a snapshot of the archive had bad sectors, which are mended; check the disk"
-        );
+    if opened.is_err() && mend(dir, height) {
         opened = open(&folder);
     }
     match opened {

@@ -45,22 +45,32 @@ pub fn add(dir: &Path) -> Result<()> {
 
 fn write(dir: &Path, to: &Path) -> io::Result<()> {
     let mut out = BufWriter::new(File::create(to)?);
-    for folder in Disks::FOLDERS.into_iter().filter(|it| dir.join(it).is_dir()) {
-        for entry in fs::read_dir(dir.join(folder))? {
-            let path = format!("{folder}/{}", entry?.file_name().to_string_lossy());
-            let (file, mut bytes) = (File::open(dir.join(&path))?, Vec::new());
-            for offset in (0..file.metadata()?.len()).step_by(RUN_BYTES as usize) {
-                bytes.clear();
-                (&file).take(RUN_BYTES).read_to_end(&mut bytes)?;
-                let mut sum = vec![0; SECTOR_BYTES];
-                bytes.chunks(SECTOR_BYTES).for_each(|sector| xor(&mut sum, sector));
-                let hashes = bytes.chunks(SECTOR_BYTES).map(Hash::of).collect();
-                Run { path: path.clone(), offset, bytes: bytes.len() as u64, hashes, sum }
-                    .serialize(&mut out)?;
-            }
+    for path in covered(dir)? {
+        let (file, mut bytes) = (File::open(dir.join(&path))?, Vec::new());
+        for offset in (0..file.metadata()?.len()).step_by(RUN_BYTES as usize) {
+            bytes.clear();
+            (&file).take(RUN_BYTES).read_to_end(&mut bytes)?;
+            let mut sum = vec![0; SECTOR_BYTES];
+            bytes.chunks(SECTOR_BYTES).for_each(|sector| xor(&mut sum, sector));
+            let hashes = bytes.chunks(SECTOR_BYTES).map(Hash::of).collect();
+            Run { path: path.clone(), offset, bytes: bytes.len() as u64, hashes, sum }.serialize(&mut out)?;
         }
     }
     out.into_inner()?.sync_all()
+}
+
+/// The snapshot's files, from its folder.
+fn covered(dir: &Path) -> io::Result<Vec<String>> {
+    let mut paths = Vec::new();
+    for folder in Disks::FOLDERS.into_iter().chain(["."]).filter(|it| dir.join(it).is_dir()) {
+        for entry in fs::read_dir(dir.join(folder))? {
+            let entry = entry?;
+            if entry.path().is_file() && entry.file_name() != UNFINISHED {
+                paths.push(format!("{folder}/{}", entry.file_name().to_string_lossy()));
+            }
+        }
+    }
+    Ok(paths)
 }
 
 /// Rewrites each sector that can be mended, and says whether there was one.
