@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from harness import PROGRAM, RUNTIMES, Devnet, attempt, eventually, running, stepwise, stop
-from test_runbook import ALL, approve, kill_at, line, progress
+from test_runbook import ALL, REHEARSAL, approve, kill_at, line, progress
 
 
 @pytest.fixture
@@ -104,3 +104,47 @@ def test_a_folder_keeps_its_backup_and_the_record_of_an_upgrade_that_was_rolled_
             assert ended.returncode != 0 and "== step 1 of" not in ended.stderr, ended.stderr
             assert progress(network)["outcome"]["verdict"] == "undone"
             assert progress(network)["decision"] == report["decision"]
+
+
+def test_a_rehearsal_after_the_draft_runs_with_the_options_that_it_counts_for(network):
+    command = line(network, "marrow-v2", "--height=+50000")
+    short = [word for word in command if word not in REHEARSAL]
+    kill_at(network, command, "0 of 3 approvals")
+    assert attempt(*short, "--rate=99999999999", cwd=network.folder).returncode != 0
+    ended = attempt(*short, cwd=network.folder)
+    assert (ended.returncode, "is due with `--rate 99999999999`" in ended.stderr) == (1, True), ended.stderr
+    assert "rehearsal" not in progress(network)["steps"]
+    for default, noted in [("--rate=3000", "--rate 3000"), ("--seed=0", "--seed 0")]:
+        kill_at(network, [*short, default], "== step 3")
+        assert progress(network)["rehearsed_with"] == noted
+
+
+def test_the_first_steps_are_repeated_when_a_lower_capacity_is_decided_or_cancelled(network):
+    command = line(network, "marrow-v2", "--height=1")
+    attempt(*command, cwd=network.folder)
+    for motion, lower in [(["capacity", "1000", "--height=+50000"], 1000), (["cancel"], None)]:
+        network.run("upgrade", *motion, *ALL)
+        said = attempt(*command, cwd=network.folder).stderr
+        assert "== step 1 " in said and "== step 3" in said, said
+        assert progress(network)["settings"]["lower_capacity"] == lower
+
+
+def test_no_motion_is_signed_that_leaves_less_notice_than_a_later_rehearsal_asks_for(network):
+    command = line(network, "marrow-v2", "--height=+5000")
+    kill_at(network, command, "0 of 3 approvals")
+    dearer = progress(network) | {"notice": {"blocks": 9000, "seconds": 0}}
+    (network.folder / "up/progress.json").write_text(json.dumps(dearer))
+    ended = attempt(*command, *ALL, cwd=network.folder)
+    assert (ended.returncode, "take 9000 blocks" in ended.stderr) == (3, True), ended.stderr
+    chain = network.run("upgrade", "status")
+    assert (chain["pending"], chain["motions"]) == (None, [])
+
+
+def test_a_folder_starts_again_if_its_motion_expired_and_a_setting_changed(network):
+    command = line(network, "marrow-v2")
+    kill_at(network, [*command, "--sign-within=1s"], "== step 5")
+    network.run("upgrade", "capacity", "1000", "--height=+50000", *ALL)
+    reach(network, progress(network)["drafted"]["height"])
+    ended = attempt(*command, cwd=network.folder)
+    assert (ended.returncode, progress(network)["drafted"]) == (3, None), ended.stderr
+    kill_at(network, command, "0 of 3 approvals")

@@ -719,6 +719,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [audit-snapshot-missing-in-silence.md](runbook/audit-snapshot-missing-in-silence.md) | A snapshot for an audit was missing in silence (L47) |
 | [backup-deleted-before-its-successor.md](runbook/backup-deleted-before-its-successor.md) | `upgrade run` deleted what it could not replace |
 | [cancel-guesses-the-change.md](runbook/cancel-guesses-the-change.md) | A bare `upgrade cancel` withdrew another change |
+| [inputs-that-the-folder-still-missed.md](runbook/inputs-that-the-folder-still-missed.md) | Seven gaps in the fixes to `upgrade run` and to the archive's base |
 | [left-open.md](runbook/left-open.md) | Three rows that stay open (L48, L57, L58) |
 | [older-command-blames-the-node.md](runbook/older-command-blames-the-node.md) | An older command blamed the node |
 | [passed-after-a-no-go.md](runbook/passed-after-a-no-go.md) | `upgrade run` said `PASSED` after a no-go (L61) |

@@ -51,11 +51,7 @@ impl Folder {
         ensure!(is_own, "{} holds other files; give each upgrade a new or empty folder", dir.display());
         let lock = File::create(dir.join(LOCK)).with_context(failed)?;
         lock.try_lock().with_context(|| format!("another `upgrade run` is at work in {}", dir.display()))?;
-        let progress = if is_used() {
-            read_json(&dir.join(PROGRESS), "an upgrade's progress")?
-        } else {
-            Progress::default()
-        };
+        let progress = if is_used() { read_progress(&dir.join(PROGRESS))? } else { Progress::default() };
         let folder = Self { dir: dir.to_owned(), _lock: lock, progress };
         unless_absent(fs::remove_dir_all(folder.scratch())).with_context(failed)?;
         fs::create_dir(folder.scratch()).with_context(failed)?;
@@ -132,6 +128,14 @@ impl Folder {
     }
 }
 
+fn read_progress(file: &Path) -> Result<Progress> {
+    let mut progress: Progress = read_json(file, "an upgrade's progress")?;
+    if read_json::<Value>(file, "an upgrade's progress")?.get("has_go").is_none() {
+        progress.has_go = progress.go_by_steps();
+    }
+    Ok(progress)
+}
+
 /// Whether a run that was killed before it wrote any progress can have left this.
 fn is_left_by_first_start(dir: &Path, entry: &DirEntry) -> bool {
     let is_unfinished = |file: &DirEntry| file.file_name().to_string_lossy().starts_with(UNFINISHED);
@@ -160,6 +164,26 @@ mod tests {
         folder.save().unwrap();
         drop(folder);
         assert_eq!(Folder::open(&own).unwrap().progress.next(), Some(Step::Check));
+    }
+
+    #[test]
+    fn a_folder_of_0_9_0_has_the_go_that_its_steps_show() {
+        for (result, has_stopped, go) in [
+            ("4 of 4 are ready", false, Some(true)),
+            ("4 of 4 are ready", true, None),
+            ("NO-GO, BUT TOO LATE TO CANCEL", false, Some(false)),
+            ("NOT DECIDED", false, None),
+        ] {
+            let (dir, mut progress) = (tempfile::tempdir().unwrap(), Progress::default());
+            progress.finish(Step::Readiness, result.to_owned());
+            if has_stopped {
+                progress.stop(Step::Watch, String::new());
+            }
+            let mut old = serde_json::to_value(progress).unwrap();
+            old.as_object_mut().unwrap().remove("has_go").unwrap();
+            fs::write(dir.path().join(PROGRESS), old.to_string()).unwrap();
+            assert_eq!(Folder::open(dir.path()).unwrap().progress.has_go, go, "{result}");
+        }
     }
 
     #[test]

@@ -10,6 +10,7 @@ use std::{
 use stepwise_types::{
     Hash, Height,
     api::Governance,
+    capacity::capacity_of,
     governance::{Ceiling, Decision},
 };
 
@@ -110,13 +111,26 @@ pub struct Settings {
     pub block_time_ms: u64,
     /// The limit on a block's weight.
     pub block_weight: u64,
+    /// A lower capacity that is decided and still to come. A rehearsal's traffic must fit that too.
+    pub lower_capacity: Option<u64>,
 }
 
 impl Settings {
+    /// Those of a chain on which a change to the `coming` capacity may be pending.
+    pub fn new(protocol: u32, block_time_ms: u64, block_weight: u64, coming: Option<u64>) -> Self {
+        let lower_capacity = coming.filter(|it| *it < capacity_of(block_weight, block_time_ms));
+        Self { protocol, block_time_ms, block_weight, lower_capacity }
+    }
+
     /// As this view shows them.
     pub fn on(chain: &Governance) -> Self {
-        let Governance { block_time_ms, block_weight, .. } = *chain;
-        Self { protocol: chain.rules.protocol, block_time_ms, block_weight }
+        let coming = chain.rules.capacity_change.as_ref().filter(|it| it.ending.is_none());
+        Self::new(
+            chain.rules.protocol,
+            chain.block_time_ms,
+            chain.block_weight,
+            coming.map(|it| it.to.capacity),
+        )
     }
 }
 
@@ -214,6 +228,16 @@ impl Progress {
     /// Has only these steps done again.
     pub fn repeat(&mut self, steps: &[Step]) {
         self.steps.retain(|done, _| !steps.contains(done));
+    }
+
+    /// What the steps show of the go, for a folder of 0.9.0, which did not note it. A stop of the watch may have been a no-go.
+    pub(super) fn go_by_steps(&self) -> Option<bool> {
+        let result = &self.steps.get(&Step::Readiness)?.result;
+        if result.starts_with("NO-GO") {
+            return Some(false);
+        }
+        let has_stopped = self.stops.iter().any(|(step, _)| *step == Step::Watch);
+        (!has_stopped && !result.starts_with("NOT DECIDED")).then_some(true)
     }
 
     /// Whether the folder holds what an audit needs, or has found.

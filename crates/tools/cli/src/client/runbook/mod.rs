@@ -1,6 +1,7 @@
 //! `upgrade run`: the runbook as one command, which goes on where it stopped.
 
 mod audit;
+mod rehearsal;
 mod signatures;
 mod snapshots;
 mod steps;
@@ -11,11 +12,11 @@ use crate::{
     files::read_code,
     output::{Exit, Output, note, text},
 };
-use anyhow::{Context, Result, bail, ensure};
-use std::{fs, path::PathBuf, time::Duration};
+use anyhow::{Result, bail, ensure};
+use rehearsal::Rehearsal;
+use std::{path::PathBuf, time::Duration};
 use stepwise_admin::runbook::{Aim, Demands, Folder, Moment, Outlook, Running, Step, watch};
 use stepwise_client::governance::Target;
-use stepwise_offline::{NamedDisk, RehearseOptions, traffic::STANDARD_RATE};
 use stepwise_types::Hash;
 
 #[derive(clap::Args)]
@@ -62,7 +63,7 @@ pub struct Runbook {
         flatten,
         next_help_heading = "As in `rehearse`. --provisional and --accept hold for every step"
     )]
-    rehearsal: RehearseOptions,
+    rehearsal: Rehearsal,
 }
 
 /// A command at work in its folder.
@@ -99,55 +100,19 @@ impl Runbook {
             (_, Some(time), _) => Some(format!("--at {time}")),
             (.., time) => time.map(|time| format!("--sign-within {}", humantime::format_duration(time))),
         };
-        let mut accepted = self.rehearsal.accepted.clone();
+        let mut accepted = self.rehearsal.options.accepted.clone();
         accepted.sort();
         accepted.dedup();
         Ok(Aim {
             code_hash: Hash::of(code),
-            provisional: self.rehearsal.provisional,
+            provisional: self.rehearsal.options.provisional,
             ceiling: self.ceiling.get(),
             when,
-            rehearsed_with: rehearsal_inputs(&self.rehearsal)?,
+            rehearsed_with: self.rehearsal.inputs()?,
             accepted,
             expected_changes: self.expected_changes.clone(),
         })
     }
-}
-
-/// The options that only the rehearsal takes, unless they have their defaults. The pattern names every field, so that
-/// no new one is forgotten.
-fn rehearsal_inputs(options: &RehearseOptions) -> Result<String> {
-    fn given(name: &str, value: Option<impl ToString>) -> Option<String> {
-        value.map(|value| format!("--{name} {}", value.to_string()))
-    }
-    let RehearseOptions {
-        rate,
-        seed,
-        recorded,
-        script,
-        threads,
-        block_time,
-        real_time,
-        disk: NamedDisk { disk_speed, disk_reads, memory },
-        provisional: _,
-        accepted: _,
-        ceiling: _,
-        scratch: _,
-    } = options;
-    let read = |path: &PathBuf| fs::read(path).with_context(|| format!("cannot read {}", path.display()));
-    let inputs = [
-        given("rate", Some(rate).filter(|it| **it != STANDARD_RATE)),
-        given("seed", Some(seed).filter(|it| **it != 0)),
-        given("recorded", recorded.as_ref().map(|node| node.name())),
-        given("script", script.as_ref().map(read).transpose()?.map(|bytes| Hash::of(&bytes))),
-        given("threads", *threads),
-        given("block-time", block_time.map(humantime::format_duration)),
-        real_time.then(|| "--real-time".to_owned()),
-        given("disk-speed", *disk_speed),
-        given("disk-reads", *disk_reads),
-        given("memory", *memory),
-    ];
-    Ok(Vec::from_iter(inputs.into_iter().flatten()).join(" "))
 }
 
 /// The folder's motion has ended without its upgrade, for this reason.

@@ -83,6 +83,14 @@ impl Run {
                 ));
                 continue;
             }
+            let needed = self.folder.progress.notice.blocks_on(&chain);
+            if drafted.height <= chain.height.saturating_add(needed) {
+                bail!(Exit::CheckFailed(format!(
+                    "height {} leaves no time for the notice and a full trial, which take {needed} blocks. Have nobody \
+                     sign the motion, and draft another in a new --dir",
+                    drafted.height
+                )));
+            }
             if let Some(key) = key.take() {
                 inbox.signed = motion::sign(&proposal, Some(&chain), &key, self.options.yes)?;
             }

@@ -30,11 +30,12 @@ impl Run {
             self.fetch(BEFORE).await?;
             let saved = self.open(FETCHED)?;
             let (state, system) = (saved.state(), saved.state().system());
-            let settings = Settings {
-                protocol: state.rules().version,
-                block_time_ms: state.last_params().block_time_ms,
-                block_weight: system.block_weight,
-            };
+            let settings = Settings::new(
+                state.rules().version,
+                state.last_params().block_time_ms,
+                system.block_weight,
+                system.capacity.change.as_ref().filter(|it| it.is_pending()).map(|it| it.to.capacity),
+            );
             // Nodes may offer a state from just before the last upgrade or change ended.
             if system.code_hash != chain.code_hash
                 || system.open_migration().is_some()

@@ -44,6 +44,15 @@ const SIGNING_BLOCKS: u64 = 100;
 impl Run {
     /// Does a step, and says what came of it.
     pub(super) async fn take(&mut self, step: Step) -> Result<String> {
+        // A step that is repeated after the draft serves only a motion that can still take effect.
+        let progress = &self.folder.progress;
+        if step < Step::Draft
+            && progress.drafted.is_some()
+            && !progress.is_record()
+            && let Some(over) = self.ending().await?
+        {
+            bail!(over);
+        }
         match step {
             Step::Snapshot => self.save_before().await,
             Step::Check => block_in_place(|| self.check()),
@@ -76,13 +85,19 @@ impl Run {
     }
 
     fn rehearse(&mut self) -> Result<String> {
-        let (given, progress) = (self.options.rehearsal.clone(), &self.folder.progress);
+        let (given, progress) = (&self.options.rehearsal, &self.folder.progress);
+        ensure!(
+            given.inputs()? == progress.aim.rehearsed_with,
+            "the rehearsal is due with `{}`, and this command has other options or another script. Run it again with \
+             all of the rehearsal's options",
+            progress.aim.rehearsed_with
+        );
         let options = RehearseOptions {
             provisional: progress.aim.provisional,
             accepted: progress.aim.accepted.clone(),
             scratch: Some(self.scratch()),
             ceiling: progress.aim.ceiling,
-            ..given
+            ..given.options.clone()
         };
         let report = stepwise_offline::rehearse(&self.folder.path(BEFORE), &self.code, &options)?;
         self.keep("rehearsal", &report)?;
@@ -242,7 +257,7 @@ impl Run {
     }
 
     pub(super) fn scratch(&self) -> PathBuf {
-        self.options.rehearsal.scratch.clone().unwrap_or_else(|| self.folder.scratch())
+        self.options.rehearsal.options.scratch.clone().unwrap_or_else(|| self.folder.scratch())
     }
 
     /// The decision on the folder's motion.
