@@ -39,6 +39,8 @@ pub struct Growth {
     pub cells: u64,
     /// The old entries of the largest accounts, which a fold keeps until it has made all the new ones.
     pub large_accounts: u64,
+    /// The old items whose files [outlast them](Tree::scattered_bytes).
+    pub scattered: u64,
 }
 
 impl State {
@@ -49,7 +51,8 @@ impl State {
         if let Some(pending) = converting
             && !(pending.code_stored && self.can_run(&pending.upgrade.code_hash)?)
         {
-            return Ok(Growth { records: ledger_bytes(&self.tree) / UNTRIED_PART, ..Growth::default() });
+            let (records, scattered) = (ledger_bytes(&self.tree) / UNTRIED_PART, scattered(&self.tree)?);
+            return Ok(Growth { records, scattered, ..Growth::default() });
         }
         let system = if converting.is_some() { self.as_if_enacted().system } else { self.system.clone() };
         let Some(migration) = system.open_migration() else { return Ok(Growth::default()) };
@@ -69,6 +72,7 @@ impl State {
             records: records.try_into().unwrap_or(0),
             cells: headers.cells + entries.cells,
             large_accounts: large_accounts(&self.tree, &conversion)?,
+            scattered: scattered(&self.tree)?,
         })
     }
 
@@ -78,6 +82,11 @@ impl State {
             runtime => Ok(runtime?.native_stack_bytes().is_none_or(|it| it <= NATIVE_STACK_BYTES as u64)),
         }
     }
+}
+
+/// A fold goes through both ranges at once.
+fn scattered(tree: &Tree) -> Result<u64, Fault> {
+    Ok(tree.scattered_bytes(Range::Headers)? + tree.scattered_bytes(Range::Entries)?)
 }
 
 /// The size of as many of the largest accounts as can have jobs at once.

@@ -22,7 +22,7 @@ pub struct MigrationRoom {
     pub registers: u64,
     /// What is there in both forms at once: one block's chunk, and the large accounts that a fold has begun.
     pub under_way: u64,
-    /// The dead bytes that the cleaner tolerates, and a little for the history and the votes.
+    /// The dead bytes that the cleaner tolerates or that the sweep cannot free yet, and a little for the history and the votes.
     pub slack: u64,
     /// The files that a snapshot shares, and which the sweep therefore cannot free.
     pub shared: u64,
@@ -36,11 +36,12 @@ impl MigrationRoom {
         let [records, cells] = [growth.records, growth.cells].map(|bytes| bytes + bytes / MARGIN_PART);
         let ledger = ledger_bytes(tree) + records;
         let live = ledger + tree.totals(Range::Cells).bytes + cells;
+        let dead = (live * TOLERATED_PERCENT / 100).max(growth.scattered);
         Self {
             records,
             registers: 2 * cells,
             under_way: most_rewritten_bytes(ledger) + growth.large_accounts,
-            slack: (LEFT_BYTES + live * TOLERATED_PERCENT / 100).max(MIN_FREE_BYTES),
+            slack: (LEFT_BYTES + dead).max(MIN_FREE_BYTES),
             shared: 0,
             audit_copy: 0,
         }

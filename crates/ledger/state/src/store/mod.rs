@@ -17,6 +17,7 @@ pub mod record;
 pub mod rehash;
 mod room;
 pub mod saved;
+mod scatter;
 pub mod scratch;
 pub mod segment;
 pub mod space;

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// About this many pages are looked up. That misses hardly any file of a state that fits in memory.
-const SAMPLES: u64 = 4096;
+pub(super) const SAMPLES: u64 = 4096;
 
 /// Fewer files than this are being made at once.
 const RECENT_FILES: u32 = 1024;
@@ -106,15 +106,11 @@ impl Store {
             let latest = self.shared.latest.read();
             (latest.tree.clone(), latest.manifest.segments.clone())
         };
-        let mut hits = BTreeMap::new();
+        let mut hits = BTreeMap::<u32, u64>::new();
         if let Some(top) = tree.top(Range::Headers) {
-            sample(
-                tree.trie(Range::Headers),
-                top,
-                0,
-                top.summary.totals.bytes.div_ceil(SAMPLES).max(1),
-                &mut hits,
-            )?;
+            let stride = top.summary.totals.bytes.div_ceil(SAMPLES).max(1);
+            let mut count = |file, _| *hits.entry(file).or_default() += 1;
+            sample(tree.trie(Range::Headers), top, 0, stride, &mut count)?;
         }
         let size = |number| segments.get(&number).map_or(0, |usage| u64::from(usage.size)).max(1);
         let mut files = Vec::from_iter(hits);
@@ -123,18 +119,26 @@ impl Store {
     }
 }
 
-/// Counts, by segment, the pages under `link` that hold a multiple of `stride`, if its bytes start at `start`.
-fn sample(trie: Trie, link: &Link, mut start: u64, stride: u64, hits: &mut BTreeMap<u32, u64>) -> Result<()> {
+/// Shows `visit`, in order, the segment of each page under `link` that holds multiples of `stride`, and how many. The
+/// link's bytes start at `start`.
+pub(super) fn sample(
+    trie: Trie,
+    link: &Link,
+    mut start: u64,
+    stride: u64,
+    visit: &mut dyn FnMut(u32, u64),
+) -> Result<()> {
     let totals = link.summary.totals;
     if start.next_multiple_of(stride) >= start + totals.bytes {
         return Ok(());
     }
     if trie.fits_leaf(totals) {
-        link.location().inspect(|location| *hits.entry(location.segment).or_default() += 1);
+        let hits = (start + totals.bytes).div_ceil(stride) - start.div_ceil(stride);
+        link.location().inspect(|location| visit(location.segment, hits));
         return Ok(());
     }
     for child in link.children(Heat::Cold)? {
-        sample(trie, &child, start, stride, hits)?;
+        sample(trie, &child, start, stride, visit)?;
         start += child.summary.totals.bytes;
     }
     Ok(())

@@ -120,3 +120,20 @@ fn pages_that_calls_wrote_stay_cached_when_others_in_their_file_die() {
     });
     assert!(by_calls < 1 << 20 && by_sweep > 40 << 20, "{by_calls} and {by_sweep}");
 }
+
+#[test]
+fn pages_that_were_rewritten_in_any_order_are_scattered() {
+    let (_, store) = new_store();
+    let keys = Vec::from_iter((0..2000u32).map(|index| Hash::of(&index.to_le_bytes()).0.to_vec()));
+    let write = |keys: &[Vec<u8>], byte| {
+        let mut items = Vec::from_iter(keys.iter().map(|key| (key.clone(), Some(vec![byte; 9000]))));
+        items.sort();
+        store.commit(&store.latest().0.apply(Range::Entries, items).unwrap(), &[]).unwrap();
+        store.latest().0
+    };
+    let percent =
+        |tree: &Tree| 100 * tree.scattered_bytes(Range::Entries).unwrap() / tree.totals(Range::Entries).bytes;
+    assert!(percent(&write(&keys, 1)) < 15);
+    let used = keys.chunks(100).map(|keys| write(keys, 2)).last().unwrap();
+    assert!(percent(&used) > 75);
+}
