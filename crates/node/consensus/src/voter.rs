@@ -144,8 +144,11 @@ impl Voter {
         read: impl FnOnce(Height) -> Read,
     ) {
         let committee = &self.post.committee;
-        let stored = self.marshal.get_info(Identifier::Latest).await.map_or(0, |(height, _)| height.get());
-        if header.height > committee.base() + stored
+        // It may have later blocks, and still wait for this one.
+        let in_term =
+            commonware_consensus::types::Height::new(header.height.saturating_sub(committee.base()));
+        if header.height > committee.base()
+            && self.marshal.get_info(Identifier::Height(in_term)).await.is_none()
             && let Some(sealed) = committee.open(header, seal)
             && let Some(run) = read(committee.base()).await
             && let Some(block) = as_proposed(committee, run, &sealed).await
