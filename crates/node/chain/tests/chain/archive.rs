@@ -52,8 +52,9 @@ impl Follower {
     }
 
     fn folders(&self) -> Vec<String> {
-        let folders = fs::read_dir(&self.snapshots).unwrap().flatten().filter(|it| it.path().is_dir());
-        let names = folders.map(|it| it.file_name().into_string().unwrap());
+        let names =
+            fs::read_dir(&self.snapshots).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+        let names = names.filter(|name| name != "owed-from");
         Vec::from_iter(std::collections::BTreeSet::from_iter(names))
     }
 

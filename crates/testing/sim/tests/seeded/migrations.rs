@@ -1,7 +1,7 @@
 //! Upgrades under ordinary faults.
 
 use crate::pass;
-use stepwise_sim::{Character, Costs, Fault, Migration, Scenario, Witnesses, Workload, simulate};
+use stepwise_sim::{Character, Costs, Fault, Migration, Scenario, Witnesses, Workload, run_seeds, simulate};
 use stepwise_types::Params;
 
 #[test]
@@ -17,16 +17,31 @@ fn a_few_seeds_keep_every_promise() {
     pass(Scenario::migration, 0..16, &[&lies[..], &events, &paced].concat());
 }
 
-/// It leaves out the budget, since blocks that need lost work overrun. That known issue has tests of its own.
+fn with_damage_to_saved_work(seed: u64) -> Scenario {
+    let usual = Scenario::migration(seed);
+    let faults = vec![Fault::FlippedStagedByte, Fault::FlippedStagedByte, Fault::Kill];
+    Scenario { faults, longest_calm: usual.params.block_time(), ..usual }
+}
+
+/// The next test judges the budget of the same runs.
 #[test]
 fn damage_to_saved_work_costs_one_restart_at_most() {
     let scenario = |seed| {
-        let usual = Scenario::migration(seed);
-        let faults = vec![Fault::FlippedStagedByte, Fault::FlippedStagedByte, Fault::Kill];
+        let usual = with_damage_to_saved_work(seed);
         let checkers = Vec::from_iter(usual.checkers.iter().copied().filter(|it| it.name != "budget"));
-        Scenario { faults, checkers, longest_calm: usual.params.block_time(), ..usual }
+        Scenario { checkers, ..usual }
     };
     pass(scenario, 0..4, &["damaged staged files", "halts"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: lost-staging")]
+fn known_issue_seeds_with_damage_to_saved_work_keep_the_budget() {
+    let failures = run_seeds(with_damage_to_saved_work, 0..4, 2, |_, _| {}).failures;
+    println!("{failures:#?}");
+    let is_overrun = |failure: &String| failure.lines().all(|it| it.contains("of which it waited"));
+    assert!(failures.iter().map(|(_, failure)| failure).all(is_overrun), "not only overruns: {failures:#?}");
+    assert!(failures.is_empty(), "known issue: lost-staging");
 }
 
 #[test]
