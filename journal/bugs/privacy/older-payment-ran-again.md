@@ -15,6 +15,8 @@ Both were known from reading. A model, testing 0.9.0 from outside, showed L8 wit
 
 **Tests.** The last five in `engine/tests/engine/long_lives.rs`, `a_payment_of_an_earlier_protocol_is_found_among_any_number_of_lives`, and `a_copy_that_a_pool_holds_across_the_raise_to_protocol_6_does_not_run`.
 
-**Cost.** Only while outcomes from before protocol 6 are on record, and only for calls outside envelopes whose nonce names no start. A member that left over 256 lives can shut those out until the outcomes are forgotten. Each takes up to 256 hashes and lookups in a block, which no weight charges. That was not timed.
+**Cost.** Only while outcomes from before protocol 6 are on record, and only for calls outside envelopes. A member that left over 256 lives can shut out those whose nonce names no start, until the outcomes are forgotten. Each takes up to 256 hashes and lookups in a block, which no weight charges. That was not timed.
 
-**What remains.** Protocol 6 is frozen, so under it a lying leader can still run a copy that the bank has signed: `known_issue_no_block_of_protocol_6_holds_a_copy_of_a_payment_of_protocol_5`. Below protocol 6, copies are different payments by the rules.
+**A gap in the first fix.** It skipped the search for a call whose nonce names its start, since the supplied clients sign no copy of that. A bank's own signer can, and a tester's `named-copy-runs-again-after-the-raise` paid twice. These are searched too now: `a_pool_takes_no_payment_that_names_its_start_after_a_copy_of_protocol_5`.
+
+**What remains.** Past 256 starts such a call is let through, since refusing it would shut out the supplied clients: `known_issue_a_named_payment_is_refused_after_its_copy_among_many_starts`. Protocol 6 is frozen, so under it a lying leader can still run a copy that the bank has signed: `known_issue_no_block_of_protocol_6_holds_a_copy_of_a_payment_of_protocol_5`. Below protocol 6, copies are different payments by the rules.

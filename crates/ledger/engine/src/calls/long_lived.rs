@@ -138,9 +138,11 @@ impl Copies<'_> {
     }
 
     /// Whether the rules allow only one copy, and one of an earlier protocol may have run that [`Self::ran`] misses.
+    /// Only another signer than the supplied clients can have copied one that names its start, so that is let through.
     pub fn may_miss(&self, transaction: &Transaction) -> Result<bool, Fault> {
         Ok(self.state.rules().has_one_payment_identity
-            && self.older_starts(transaction)?.is_some_and(|starts| !starts.are_all))
+            && self.older_starts(transaction)?.is_some_and(|starts| !starts.are_all)
+            && !transaction.names_start(self.state.chain_id()))
     }
 
     /// None if no earlier protocol can have run a copy.
@@ -150,7 +152,7 @@ impl Copies<'_> {
         let Some(latest) = self.last_by_id.map(|last| last.min(expires)).filter(|it| earliest <= *it) else {
             return Ok(None);
         };
-        if transaction.part.is_some() || transaction.names_start(state.chain_id()) {
+        if transaction.part.is_some() {
             return Ok(None);
         }
         let remembered = &state.long_lives.older_starts;
@@ -294,7 +296,7 @@ impl State {
         }
         let copies = self.copies()?;
         let Some(starts) = copies.older_starts(transaction)? else { return Ok(false) };
-        Ok(!starts.are_all || !starts.listed.is_empty() && copies.ran(transaction)?.is_some())
+        Ok(copies.may_miss(transaction)? || !starts.listed.is_empty() && copies.ran(transaction)?.is_some())
     }
 
     /// The same for a pool. One that cannot be looked up counts as such.

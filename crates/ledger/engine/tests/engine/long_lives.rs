@@ -4,7 +4,7 @@ use crate::{block_times::schedule, motions};
 use stepwise_engine::{Rejection, SEARCHED_STARTS, weight};
 use stepwise_fixtures::ledger::{Chain, accounts, member, transfer};
 use stepwise_state::Range;
-use stepwise_types::{Height, Protocol, Transaction, api::Fate, limits::MAX_LIFE_BLOCKS};
+use stepwise_types::{Height, Nonce, Protocol, Transaction, api::Fate, limits::MAX_LIFE_BLOCKS};
 
 fn sign(chain: &mut Chain, starts: Height, expires: Height, amount: u64) -> Transaction {
     let brief = chain.sign(&transfer("a0", "a1", amount));
@@ -179,6 +179,30 @@ fn a_pool_takes_no_copy_of_a_payment_of_protocol_5_however_many_starts_it_may_ha
         let enclosed = chain.enclose(None, &[transfer("a0", "a1", 2)]).remove(0);
         assert!(!chain.state.may_repeat_older(&enclosed));
     }
+}
+
+/// Whether a pool takes a payment that names its start, after so many of protocol 5 and then its copy have run.
+fn takes_a_named_payment_whose_copy_ran_after(others: u64) -> bool {
+    let mut chain = Chain::on_protocol(5, &accounts(2, 0));
+    chain.idle_until(others + 1);
+    let mut named = sign(&mut chain, others + 1, others + 90, 7);
+    named.nonce.0[..8].copy_from_slice(&Nonce::naming(chain.state.chain_id(), &named.signer, named.starts));
+    let mut ran = Vec::from_iter((1..=others).map(|start| sign(&mut chain, start, others + 90, 1)));
+    ran.push(copy(&chain, &named, Some(0)));
+    assert_eq!(offer(&mut chain, &Vec::from_iter(&ran)), ran.len());
+    chain.raise();
+    !chain.state.may_repeat_older(&copy(&chain, &named, named.starts))
+}
+
+#[test]
+fn a_pool_takes_no_payment_that_names_its_start_after_a_copy_of_protocol_5() {
+    assert!(!takes_a_named_payment_whose_copy_ran_after(0) && !takes_a_named_payment_whose_copy_ran_after(20));
+}
+
+#[test]
+#[should_panic = "it would run again"]
+fn known_issue_a_named_payment_is_refused_after_its_copy_among_many_starts() {
+    assert!(!takes_a_named_payment_whose_copy_ran_after(SEARCHED_STARTS as u64 + 9), "it would run again");
 }
 
 #[test]
