@@ -40,7 +40,8 @@ const CALL_WEIGHT: u64 = 20_000;
 const SIGNER_WEIGHT: u64 = 4 * STEP_WEIGHT;
 const SIGNER_WEIGHT_PER_CALL: u64 = 5 * CALL_WEIGHT;
 
-/// A kind is *rare* in a block with so few of its calls. In a fold, those may convert accounts of so many times the usual size.
+/// A kind is *rare* in a block with so few of its calls. In a fold, those may convert accounts of so many times the usual size,
+/// but not in a hurry.
 const RARE_CALLS: usize = 16;
 const RARE_ROOM: usize = 16;
 
@@ -106,9 +107,10 @@ impl Call {
         }
     }
 
-    /// The name at its top. Any text will do for a call that no module can read.
-    fn kind(&self) -> &str {
-        self.text().split('"').nth(1).unwrap_or_default()
+    /// The name at its top, however that is escaped. Any text will do for a call that no module can read.
+    fn kind(&self) -> String {
+        let name = self.text().find('"').map_or("", |at| &self.text()[at..]);
+        serde_json::Deserializer::from_str(name).into_iter().next().and_then(Result::ok).unwrap_or_default()
     }
 
     fn member(&self) -> Option<PublicKey> {
@@ -149,9 +151,10 @@ impl Shadow {
         let block = stepwise_vm::Block { height: header.height, time_ms: header.time_ms };
         let (mut numbers, mut kinds, mut calls) = (BTreeMap::<String, usize>::new(), Vec::new(), Vec::new());
         for call in scheduled.chain(body.transactions.into_iter().map(Call::Signed)) {
-            let kind = numbers.get(call.kind()).copied().unwrap_or(kinds.len());
+            let name = call.kind();
+            let kind = numbers.get(&name).copied().unwrap_or(kinds.len());
             if kind == kinds.len() {
-                numbers.insert(call.kind().to_owned(), kind);
+                numbers.insert(name, kind);
                 kinds.push(0);
             }
             kinds[kind] += 1;
@@ -246,7 +249,8 @@ impl Shadow {
             self.next += 1;
             worker.weight += CALL_WEIGHT;
             self.fork.tidy();
-            self.fork.room = if self.kinds[*kind] <= RARE_CALLS { RARE_ROOM } else { 1 };
+            let is_rare = self.kinds[*kind] <= RARE_CALLS;
+            self.fork.room = if is_rare && !self.is_hurried { RARE_ROOM } else { 1 };
             let is_due = self.only.as_ref().is_none_or(|only| only.contains(&place));
             let stride = self.kinds[*kind].div_ceil(HURRIED_CALLS);
             let is_put_off = self.is_hurried && !place.is_multiple_of(stride);
@@ -272,7 +276,7 @@ impl Shadow {
                     continue;
                 }
                 Ok(Compared::Unaffordable) | Err(Stopped::TooLarge) => {
-                    self.waiting.extend(is_put_off.then_some(place));
+                    self.waiting.extend((is_put_off || (is_rare && self.is_hurried)).then_some(place));
                     repeated.uncompared += 1;
                     continue;
                 }
@@ -431,4 +435,16 @@ fn items<'a>(bodies: impl IntoIterator<Item = (&'a SubKey, &'a Bytes)>) -> Vec<I
 fn within(account: &str, problem: Problem) -> Problem {
     let reason = format!("in {}, {}", record_in_words(account, problem.key.as_deref()), problem.reason);
     Problem { reason, ..problem }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_spelling_of_a_name_is_one_kind() {
+        for text in [r#"{"transfer":{}}"#, r#" { "\u0074ransfe\u0072" : {}}"#] {
+            assert_eq!(Call::Scheduled(text.into()).kind(), "transfer");
+        }
+    }
 }
