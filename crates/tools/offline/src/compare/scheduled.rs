@@ -13,11 +13,17 @@ use stepwise_inspect::accepts;
 /// Of a schedule with more records, so many are compared, evenly spread.
 const MAX_CALLS: u64 = 18_000;
 
-/// So many calls run in a row, at the time at which the last of them is due.
+/// Up to so many calls that one block could run do so in a row, at the time at which the last of them is due.
 const CALLS_TOGETHER: usize = 256;
 
 /// Some calls of a schedule, in the order in which they are due, each with that time.
 pub type DueCalls = Vec<(u64, String)>;
+
+/// Groups calls by the block in which they fall due, of those that follow `now_ms`.
+fn by_block(due: &DueCalls, now_ms: u64, block_time_ms: u64) -> impl Iterator<Item = &[(u64, String)]> {
+    let block = move |(time_ms, _): &(u64, String)| time_ms.saturating_sub(now_ms).div_ceil(block_time_ms);
+    due.chunk_by(move |a, b| block(a) == block(b)).flat_map(|calls| calls.chunks(CALLS_TOGETHER))
+}
 
 impl Comparison<'_> {
     /// The calls to compare, of each schedule. A schedule that is built anew must list its records at the old times.
@@ -59,7 +65,7 @@ impl Comparison<'_> {
     /// Compares the outcomes and the writes of some scheduled calls. Gives how many of them a side could not run.
     pub fn same_scheduled(&mut self, rules: Rules, sides: &[State; 2], due: &DueCalls) -> Result<u64, Error> {
         let mut waiting = 0;
-        for together in due.chunks(CALLS_TOGETHER) {
+        for together in by_block(due, sides[0].header().time_ms, sides[0].params().block_time_ms) {
             let time_ms = together.iter().map(|it| it.0).fold(sides[0].header().time_ms, u64::max);
             let mut calls = Vec::from_iter(together.iter().map(|it| it.1.clone()));
             // A call that waits, or whose new outcome is accepted, is left out, so that it hides no other change.
@@ -91,5 +97,16 @@ impl Comparison<'_> {
             self.same_writes(rules, &sides[0], &[was.state, is.state], &written)?;
         }
         Ok(waiting)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_that_is_due_later_moves_no_other_to_its_time() {
+        let due = Vec::from_iter([5, 100, 101, 110, 111, u64::MAX].map(|time_ms| (time_ms, String::new())));
+        assert_eq!(Vec::from_iter(by_block(&due, 100, 10).map(<[_]>::len)), [2, 2, 1, 1]);
     }
 }

@@ -159,6 +159,11 @@ impl Calls {
         Ok(calls)
     }
 
+    /// Whether no more calls will come.
+    pub fn has_ended(&self) -> bool {
+        self.recorded.is_none() && self.synthetic.is_none()
+    }
+
     pub fn arrivals(&self) -> Arrivals {
         self.arrivals
     }
@@ -167,7 +172,7 @@ impl Calls {
     pub fn usual_block(&mut self, height: Height) -> Result<Vec<Transaction>, Error> {
         let (mut calls, sampled) = (Vec::new(), self.sample.calls.len());
         let usual = |Arrivals { blocks, calls, .. }| calls.div_ceil(blocks.max(1)).max(1) as usize;
-        while (self.recorded.is_some() || self.synthetic.is_some()) && calls.len() < usual(self.arrivals) {
+        while !self.has_ended() && calls.len() < usual(self.arrivals) {
             calls.extend(self.of_traffic(height)?);
         }
         // Recorded calls cannot be read again, so only those stay in the sample.

@@ -54,7 +54,13 @@ pub struct Growth {
 
 impl Fit {
     /// Weighs a block of the traffic on `state`, and throws it away. It gives nothing if no call arrives or can run.
-    pub(super) fn of(state: &State, calls: &mut Calls, capacity: u64) -> Result<Option<Self>, Error> {
+    /// `earlier` is what the calls of the rehearsal's own blocks have done.
+    pub(super) fn of(
+        state: &State,
+        calls: &mut Calls,
+        earlier: &Usage,
+        capacity: u64,
+    ) -> Result<Option<Self>, Error> {
         let (offered, params) = (calls.usual_block(state.height() + 1)?, state.params());
         let time_ms = state.header().time_ms + params.block_time_ms;
         let applied = state.draft()?.propose(0, time_ms, Vec::new(), offered, &|| true)?.applied;
@@ -72,7 +78,13 @@ impl Fit {
         };
         // What falls due in this one block is no part of the traffic.
         let signed = state.weigh(&Usage { signatures, ..Usage::NONE })?;
-        let of_calls = applied.weights.iter().sum::<u64>().saturating_sub(signed);
+        let mut of_calls = applied.weights.iter().sum::<u64>().saturating_sub(signed);
+        // A call that has run before may now fail at once. It then counts as it ran, less the accounts that it converted.
+        if calls.has_ended() && earlier.calls > 0 {
+            let unconverted = Usage { conversions: 0, folds: 0, folded_bytes: 0, converted: 0, ..*earlier };
+            let each = state.weigh(&Usage { signatures: 0, ..unconverted })? / earlier.calls;
+            of_calls = of_calls.max(each * applied.receipts.len() as u64);
+        }
         let capacity_needed = needed(of_calls, state.weigh(&arrivals.forms)?);
 
         let kept_blocks = PAYMENT_ID_MS as f64 / params.block_time_ms as f64;

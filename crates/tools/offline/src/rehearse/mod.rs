@@ -431,7 +431,12 @@ fn run_live(
             if !last.migration.phase.is_open() {
                 later_blocks += fit::drain(&mut validator, &mut calls, &cores, options.real_time)?;
                 fit = cores.install(|| {
-                    Fit::of(&validator.state, &mut calls, capacity(snapshot, options, &params))
+                    Fit::of(
+                        &validator.state,
+                        &mut calls,
+                        &validator.pool.usage,
+                        capacity(snapshot, options, &params),
+                    )
                 })?;
             }
             let (pool, peaks, slots) =

@@ -6,7 +6,7 @@ use crate::{
     compare::{is_breakdown, shortened},
 };
 use std::collections::{BTreeSet, VecDeque};
-use stepwise_engine::{Applied, State};
+use stepwise_engine::{Applied, State, weight::Usage};
 use stepwise_inspect::{accepts, changed_outcome};
 use stepwise_types::{Block, Hash, Outcome, Transaction, reason::in_words};
 
@@ -26,6 +26,8 @@ pub struct Pool {
     pub traps: Findings,
     pub scheduled: Scheduled,
     pub waits: Waits,
+    /// What the blocks' calls have done.
+    pub usage: Usage,
 }
 
 impl Pool {
@@ -88,6 +90,7 @@ impl Pool {
         if applied.due_weight > 0 {
             self.scheduled.count(&receipts.postings)?;
         }
+        self.usage += applied.usage;
         self.writes.finalized += receipts.len() as u64;
         let ran = BTreeSet::from_iter(receipts.iter().map(|receipt| receipt.id));
         let (set_aside, chain_id) = (BTreeSet::from_iter(set_aside), state.chain_id());

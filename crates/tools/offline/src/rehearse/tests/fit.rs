@@ -34,7 +34,7 @@ fn fit_under(code: Option<&[u8]>, path: &Path, cached_bytes: Option<u64>) -> (Fi
         None => open(path).unhindered(params).unwrap(),
     };
     let mut calls = Calls::new(&state, None, 300, 1, params.block_time_ms).unwrap();
-    (Fit::of(&state, &mut calls, 666).unwrap().unwrap(), state)
+    (Fit::of(&state, &mut calls, &Default::default(), 666).unwrap().unwrap(), state)
 }
 
 #[test]
@@ -138,4 +138,19 @@ async fn recorded_calls_weigh_their_payment_ids_too() {
             .capacity_needed
     };
     assert!(needed(true).await > needed(false).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recording_that_ends_early_weighs_as_it_ran_and_not_as_its_repeats_fail() {
+    let mut chain = Chain::with_params(|params| params.at_block_time(1000));
+    chain.block(Vec::new());
+    let snapshot = chain.save().await;
+    let hold =
+        |n| serde_json::json!({"place_hold": {"account": format!("a{n}"), "hold": "9000", "amount": "1"}});
+    (chain.is_quiet, chain.waiting) = (true, (0..50).map(|n| hold(n).to_string()).collect());
+    chain.block(Vec::new());
+    let options = RehearseOptions { rate: 0, block_time: None, recorded: Some(chain.node()), ..options() };
+    let report = tokio::task::block_in_place(|| rehearse(&snapshot, MARROW_V2, &options)).unwrap();
+    // A hold weighs about one and a half transfers, and one whose id is taken about 1.2.
+    assert!(report.fit.as_ref().unwrap().capacity_needed >= 70, "{report}");
 }
