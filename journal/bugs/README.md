@@ -140,6 +140,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [trial-skips-scheduled-calls.md](checks/trial-skips-scheduled-calls.md) | The trial repeated no scheduled call |
 | [two-features-at-once-pass.md](checks/two-features-at-once-pass.md) | A changed call passed if it failed only on a record with two features |
 | [unchecked-write-to-a-bucket.md](checks/unchecked-write-to-a-bucket.md) | The test of the history archive assumed that its damage had arrived (K161) |
+| [verdicts-after-the-first-fixes.md](checks/verdicts-after-the-first-fixes.md) | What a tester found in the fixed verdicts |
 | [verify-fails-fix-in-return.md](checks/verify-fails-fix-in-return.md) | `verify` failed a sound chain with a fix during a return |
 | [verify-forgets-unfinished-correction.md](checks/verify-forgets-unfinished-correction.md) | A later migration's correction excused an unfinished one |
 | [verify-never-asks-the-holder.md](checks/verify-never-asks-the-holder.md) | `verify` called blocks gone that one of many named nodes held |
@@ -794,6 +795,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [sync-starts-over.md](storage/sync-starts-over.md) | A slow state sync started from nothing, again and again |
 | [sync-that-never-ends.md](storage/sync-that-never-ends.md) | A node downloaded the state again and again |
 | [sync-while-warming-halts.md](storage/sync-while-warming-halts.md) | A state sync that began while the node warmed its caches halted it |
+| [used-ledger-fills-ready-disks.md](storage/used-ledger-fills-ready-disks.md) | A ledger that had been in use filled disks that were ready |
 | [young-archive-fails-restore.md](storage/young-archive-fails-restore.md) | A restore refused an archive that had no blocks yet |
 | [young-archive-fills-mount-point.md](storage/young-archive-fills-mount-point.md) | A young archive was written beneath its mount point |
 | [archive-behind-changed-link.md](storage/archive-behind-changed-link.md) | Behind a changed link, the archive was written to the old disk |

@@ -7,3 +7,5 @@
 **Fix.** The node has that block in its history. It already handed it to consensus, but only after two block times without progress. Now it does so whenever the starting block moves, so no request matters. After a state sync the node lacks the block, and still has to ask.
 
 **Test.** `a_restarted_validator_that_votes_commits_each_block_as_it_comes`, which needs no migration. The eleventh of its restarts showed the bug.
+
+**A twin.** Seed 44 of that test failed under protocol 7. Consensus held block 6 and lacked its starting block 5, and the node asked only for the latest block that it held. The node now asks whether it holds the starting block itself.

@@ -1,0 +1,19 @@
+# What a tester found in the fixed verdicts
+
+A model tested the trial and the rehearsal from outside, after their first fixes for 0.10.0. Each find had a script and a control.
+
+| Script | What happened | Cause | Fix |
+|---|---|---|---|
+| `spelled-kinds-lapse-a-fold` | One member made a sound fold lapse, by writing letters of `transfer` as escapes | Each spelling was a rare kind, with its own share | The kind is the decoded name |
+| `busy-accounts-lapse-a-fold` | 16 transfers a block between accounts of 15,000 holds made a sound fold lapse. 0.9.0 enacts it | A rare kind had 16 times the room, even in a hurry | In a hurry it has the usual room, and the rest waits for idle time |
+| `later-record-hides-wrong-scheduled-call` | A wrong scheduled call passed if another record was due later | 256 calls ran at the time of the last | Calls run together only if they are due in one block |
+| `short-recording-passes-over-capacity` | Traffic that did not fit passed, if its recording ended early | The check weighed repeats, which fail at once | It then goes by the calls that had run |
+
+## Open
+
+| Script | What happens | Cause |
+|---|---|---|
+| `rebuilt-schedule-wrong-time-goes-live` | A schedule that is built anew lists new records at a wrong time, and every check passes | Times are compared once, for the records of the snapshot. The trial, the shadow run and `verify` compare bodies and not cells |
+| `sound-rebuilt-schedule-fails-rehearsal` | A sound schedule with a longer key fails, if records are due at one time | The comparison pairs cells by their order |
+
+One rule would fix both: wherever a record is compared with its conversion, compare its time in each schedule that both modules name.
