@@ -20,3 +20,9 @@ Both were known from reading. A model, testing 0.9.0 from outside, showed L8 wit
 **A gap in the first fix.** It skipped the search for a call whose nonce names its start, since the supplied clients sign no copy of that. A bank's own signer can, and a tester's `named-copy-runs-again-after-the-raise` paid twice. These are searched too now: `a_pool_takes_no_payment_that_names_its_start_after_a_copy_of_protocol_5`.
 
 **What remains.** Past 256 starts such a call is let through, since refusing it would shut out the supplied clients: `known_issue_a_named_payment_is_refused_after_its_copy_among_many_starts`. Protocol 6 is frozen, so under it a lying leader can still run a copy that the bank has signed: `known_issue_no_block_of_protocol_6_holds_a_copy_of_a_payment_of_protocol_5`. Below protocol 6, copies are different payments by the rules.
+
+## What it shuts out
+
+This is open, and 0.9.0 did not have it. In a tester's `raise-shuts-out-supplied-clients`, one bank made 260 long-lived payments under protocol 5. After the raise, another bank's ordinary payments from Python's `settle` and from `tx sign` got 503 and expired. Of those with a 202 at the raise, 4 of 29 and 2 of 23 were dropped. With 200 lives all ran.
+
+Those signers give a short-lived payment a wholly random nonce, which names no start. The search also counts lives of every member and every expiry. Naming the start in both signers would not help installed clients. An exact list of the starts that each expiry has had would, and needs one pass over the old outcomes.
