@@ -95,3 +95,4 @@ What was measured, tried and read, and what that showed.
 | [trial-of-the-promises-with-tiles.md](trial-of-the-promises-with-tiles.md) | Clients' records under faults, and in an update from 0.8.0, with tiles and reservations |
 | [trial-of-saved-staging-and-the-splice.md](trial-of-saved-staging-and-the-splice.md) | Clients' records while staged work is killed, damaged and put back |
 | [trial-of-the-promises-for-0.9.0.md](trial-of-the-promises-for-0.9.0.md) | Clients' records with payment ids, kills at commits and small tile caches, and 119 outside scripts |
+| [cost-of-the-first-fixes-for-0.10.0.md](cost-of-the-first-fixes-for-0.10.0.md) | What the first fixes for 0.10.0 cost |
