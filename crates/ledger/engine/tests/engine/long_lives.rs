@@ -196,7 +196,9 @@ fn takes_a_named_payment_whose_copy_ran_after(others: u64) -> bool {
 
 #[test]
 fn a_pool_takes_no_payment_that_names_its_start_after_a_copy_of_protocol_5() {
-    assert!(!takes_a_named_payment_whose_copy_ran_after(0) && !takes_a_named_payment_whose_copy_ran_after(20));
+    assert!(
+        !takes_a_named_payment_whose_copy_ran_after(0) && !takes_a_named_payment_whose_copy_ran_after(20)
+    );
 }
 
 #[test]
