@@ -567,6 +567,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [reservations-ignore-coming-blocks.md](pool/reservations-ignore-coming-blocks.md) | A 202 is given against the present block, whatever the coming ones will hold (open) |
 | [several-flooders.md](pool/several-flooders.md) | Several floods kept the other members' payments out |
 | [sleepers-overbook.md](pool/sleepers-overbook.md) | Calls on a converting account were accepted without a bound |
+| [small-registers-push-out-positions.md](pool/small-registers-push-out-positions.md) | Smaller registers push the positions out of the cache |
 | [sudden-overload-expires-accepted.md](pool/sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
 | [transfer-between-large-accounts-is-overtaken.md](pool/transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |
 

@@ -13,3 +13,5 @@
 ## What remains
 
 The script's control broke once after the fix, on a machine with a load of over 100. On a fresh ledger with 30 MiB more than the figure, two validators halted once for lack of space, and were back in about 4 s. It had held twice before. That was not traced.
+
+The tester's `paid-ledger-fills-ready-disk` showed the same bug after 2 million plain transfers on 4.5 million accounts, where an absent validator stayed halted. It was not run after the fix.
