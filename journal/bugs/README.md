@@ -282,6 +282,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | File | Bug |
 |---|---|
 | [closed-period-moves-after-clock-fix.md](clocks/closed-period-moves-after-clock-fix.md) | A closed period grew after the validators' clocks were corrected |
+| [empty-validator-takes-time-by-founders-f.md](clocks/empty-validator-takes-time-by-founders-f.md) | A validator on an empty disk takes the time by the founders' f |
 | [follower-never-shows-clocks-notice.md](clocks/follower-never-shows-clocks-notice.md) | A follower never showed the notice `clocks` |
 | [k32-quorum-boots-with-wrong-clocks.md](clocks/k32-quorum-boots-with-wrong-clocks.md) | A quorum that booted with wrong clocks set off scheduled calls (K32) |
 | [may-stop-counts-validator-without-time.md](clocks/may-stop-counts-validator-without-time.md) | A validator without the time counted as voting |

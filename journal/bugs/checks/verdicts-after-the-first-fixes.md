@@ -1,6 +1,6 @@
 # What a tester found in the fixed verdicts
 
-A model tested the trial and the rehearsal from outside, after their first fixes for 0.10.0. Each find had a script and a control.
+A model tested the trial and the rehearsal from outside, after their first fixes for 0.10.0. Each find had a script and a control. The four fixed scripts hold; their controls were not run again.
 
 | Script | What happened | Cause | Fix |
 |---|---|---|---|

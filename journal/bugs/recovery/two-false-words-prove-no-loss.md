@@ -20,3 +20,5 @@
 **Cost.** A recovery on unchecked words needs `--accept-loss` at `sign`. Operators who give it can still lose the block, but are told, and its holder halts the chain. If a validator with such a word restarts between the draft and its first block, they may have to draft again.
 
 The tester's random campaign, `comeback9.py`, signs a recovery on true but unchecked words without `--accept-loss`, and so now ends as void at that step. It was run from a copy that gives the flag to `recover sign` alone, and still demands that the recovery admits no loss.
+
+**Beside 0.9.0.** A tester's `old-validators-words-prove-no-loss` showed the same loss with nodes of 0.9.0, whose silence was read as a checked record, and with that release's command, which ignores the field. Silence now counts as a word. A node also reports such a record in the field that the old command leaves out of its proof. Test: `a_node_that_cannot_tell_how_its_record_was_checked_proves_nothing`.

@@ -134,6 +134,8 @@ fn pages_that_were_rewritten_in_any_order_are_scattered() {
     let percent =
         |tree: &Tree| 100 * tree.scattered_bytes(Range::Entries).unwrap() / tree.totals(Range::Entries).bytes;
     assert!(percent(&write(&keys, 1)) < 15);
-    let used = keys.chunks(100).map(|keys| write(keys, 2)).last().unwrap();
-    assert!(percent(&used) > 75);
+    for keys in keys.chunks(100) {
+        write(keys, 2);
+    }
+    assert!(percent(&store.latest().0) > 75);
 }

@@ -136,6 +136,7 @@ impl Testifier {
             common.known_height.max(voter.as_ref().map_or(0, Voter::known_height)).max(last.height);
         let is_level = known_height == last.height && final_view <= held_view;
         let is_failing = self.is_failing();
+        let rests_on_word = votes.as_ref().is_some_and(|votes| votes.rests_on_word);
         let testimony = Testimony {
             identity: self.env.identity.filter(|identity| committee.has(identity)),
             next_roster: state.system().proposed_epoch().filter(|next| next.number > epoch.number).map(
@@ -155,8 +156,9 @@ impl Testifier {
             is_intact: votes.as_ref().is_some_and(|votes| votes.is_intact)
                 && view <= held_view
                 && !lacks_kept,
-            is_renewed,
-            rests_on_word: votes.as_ref().is_some_and(|votes| votes.rests_on_word),
+            // A command of 0.9.0 reads only the first.
+            is_renewed: is_renewed || rests_on_word,
+            rests_on_word,
             join: Some(votes.as_ref().map_or(0, |votes| votes.join)),
             joins: votes.iter().flat_map(|votes| votes.joins.iter().copied()).collect(),
             view,

@@ -58,7 +58,8 @@ pub struct Testimony {
     #[serde(default)]
     pub is_renewed: bool,
     /// Whether that mark comes from an operator's word which too few validators have checked. The home may then be a backup.
-    #[serde(default)]
+    /// A node of 0.9.0 cannot tell, so it counts as such.
+    #[serde(default = "may_be_so")]
     pub rests_on_word: bool,
     /// The join number of that mark, or zero if it has none. A node of 0.6.0 knows of no marks.
     pub join: Option<u32>,
@@ -74,6 +75,10 @@ pub struct Testimony {
     /// The branch above `last` that may be final, oldest first.
     #[serde(with = "blocks_in_hex")]
     pub blocks: Vec<Arc<Block>>,
+}
+
+fn may_be_so() -> bool {
+    true
 }
 
 /// The validators of an epoch that has been authorized.

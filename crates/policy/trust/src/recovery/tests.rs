@@ -341,3 +341,15 @@ fn a_recovery_is_not_sent_once_restarts_have_left_it_no_quorum() {
     }
     assert!(file.check_worth_sending(&words).unwrap_err().0.contains("3 cannot take it"));
 }
+
+#[test]
+fn a_node_that_cannot_tell_how_its_record_was_checked_proves_nothing() {
+    let records = |words: &[Testimony]| Ending::of(words).unwrap().assurance().records;
+    let of_0_9_0 = |word| {
+        let mut fields = serde_json::to_value(word).unwrap();
+        fields.as_object_mut().unwrap().remove("rests_on_word");
+        serde_json::from_value(fields).unwrap()
+    };
+    assert_eq!(records(&testimonies()), 3);
+    assert_eq!(records(&Vec::from_iter(testimonies().into_iter().map(of_0_9_0))), 0);
+}

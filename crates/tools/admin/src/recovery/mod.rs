@@ -70,7 +70,7 @@ pub async fn draft(nodes: &[Client], chain_id: Hash, accept_loss: bool) -> Resul
         let record = match ending.as_ref().map(|it| word.identity.is_some_and(|key| it.intact.contains(&key)))
         {
             Ok(true) if word.rests_on_word => {
-                ", and a vote record that only its operator's word shows to be intact"
+                ", and a vote record that may be intact by its operator's word alone"
             }
             Ok(true) => ", and an intact vote record",
             Ok(false) => ", and no intact vote record",
