@@ -40,7 +40,7 @@ fn known_issue_seeds_with_damage_to_saved_work_keep_the_budget() {
     let failures = run_seeds(with_damage_to_saved_work, 0..4, 2, |_, _| {}).failures;
     println!("{failures:#?}");
     let is_overrun = |failure: &String| failure.lines().all(|it| it.contains("of which it waited"));
-    assert!(failures.iter().map(|(_, failure)| failure).all(is_overrun), "not only overruns: {failures:#?}");
+    assert!(failures.values().all(is_overrun), "not only overruns: {failures:#?}");
     assert!(failures.is_empty(), "known issue: lost-staging");
 }
 

@@ -10,8 +10,18 @@ pub const BANK: &str = "bank";
 impl Follower {
     /// Just after the upload, so many blocks before H, with a node's stager.
     pub fn at_upload(runtime: &str, accounts: &[Account], scale: u64, notice: u64) -> Self {
+        Self::at_upload_under(Protocol::newest(), runtime, accounts, scale, notice)
+    }
+
+    pub fn at_upload_under(
+        protocol: Protocol,
+        runtime: &str,
+        accounts: &[Account],
+        scale: u64,
+        notice: u64,
+    ) -> Self {
         let accounts = [accounts, &[(BANK.to_owned(), 100 * TRIGGER, Vec::new())]].concat();
-        let mut chain = Self::chain_for(runtime, &accounts, scale, Protocol::newest());
+        let mut chain = Self::chain_for(runtime, &accounts, scale, protocol);
         upload(&mut chain, runtime, Mode::Final, notice);
         Self {
             stager: Stager::keeping(chain.store.clone(), &chain.state, None),

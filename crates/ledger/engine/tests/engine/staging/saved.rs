@@ -230,11 +230,13 @@ fn a_long_pause_under_traffic_and_a_restart_in_it_cost_no_work() {
 }
 
 /// Under a step of less than 4 million, the step decides which accounts of a fold are large.
+/// Protocol 7 takes no new block time in an upgrade's notice.
 #[test]
 fn a_new_block_time_costs_only_the_work_that_it_changes() {
+    let protocol = Protocol::numbered(6).unwrap();
     let cases = [("marrow-v2", 20, true), ("marrow-v3", 100, true), ("marrow-v3", 20, false)];
     for ((runtime, scale, is_kept), restarts) in cases.into_iter().flat_map(|it| [(it, false), (it, true)]) {
-        let mut follower = Follower::at_upload(runtime, &accounts(1000, 60), scale, 16);
+        let mut follower = Follower::at_upload_under(protocol, runtime, &accounts(1000, 60), scale, 16);
         follower.stage_all();
         let (step_weight, items) = (follower.chain.state.params().step_weight, follower.staged_items());
         let height = crate::block_times::schedule(&mut follower.chain, 12_000, 0, 3);
