@@ -1,10 +1,12 @@
 //! The rows that tell an import about the chain, and not about an account.
 
+use super::members::MEMBER;
 use crate::Dropped;
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
 use stepwise_types::Held;
 
-/// Such a row has one field, which names its kind.
+/// Such a row's first field names its kind.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Note {
@@ -37,10 +39,19 @@ impl Note {
         let first = json.trim_start().strip_prefix('{')?.trim_start().strip_prefix('"')?;
         let is_first = |name: &&str| first.strip_prefix(name).is_some_and(|rest| rest.starts_with('"'));
         let name = ["held_calls", "not_exported"].into_iter().find(is_first)?;
-        Some(serde_json::from_str(json).map_err(|error| format!("`{name}` cannot be read ({error})")))
+        let note = serde_json::from_str(json).and_then(|mut row: Map<String, Value>| {
+            row.retain(|field, value| !(field == MEMBER && value.is_null()));
+            serde_json::from_value(row.into())
+        });
+        Some(note.map_err(|error| format!("`{name}` cannot be read ({error})")))
     }
 
+    /// A chain in everyday use has payment ids. So their row names no member, and readers of accounts skip it as they skip
+    /// the members' rows.
     pub fn row(&self) -> String {
-        serde_json::to_string(self).expect("it is text")
+        match self {
+            Self::HeldCalls(_) => serde_json::to_string(self).expect("it is text"),
+            Self::NotExported(lack) => format!(r#"{{"not_exported":{},"{MEMBER}":null}}"#, json!(lack)),
+        }
     }
 }
