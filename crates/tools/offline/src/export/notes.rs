@@ -36,7 +36,9 @@ impl Lack {
 impl Note {
     /// The note in a JSON object, if that is such a row.
     pub fn read(json: &str) -> Option<Result<Self, String>> {
-        let first = json.trim_start().strip_prefix('{')?.trim_start().strip_prefix('"')?;
+        let fields = json.trim_start().strip_prefix('{')?.trim_start();
+        // A CSV export sorts the fields of its cells by name.
+        let first = fields.strip_prefix(r#""member":null,"#).unwrap_or(fields).strip_prefix('"')?;
         let is_first = |name: &&str| first.strip_prefix(name).is_some_and(|rest| rest.starts_with('"'));
         let name = ["held_calls", "not_exported"].into_iter().find(is_first)?;
         let note = serde_json::from_str(json).and_then(|mut row: Map<String, Value>| {
