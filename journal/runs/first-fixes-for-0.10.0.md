@@ -42,7 +42,7 @@ These are the fixes to 0.9.0's crashes, losses, wrong answers and leaks, and to 
 | To recoveries and clocks | 2 | 1 |
 | To privacy, import and export | 2 | 1, up to 256 starts |
 
-The fixes in the last six rows went to no further tester. No checked record showed a lost payment, a fork or a wrong balance: about 520,000 calls on 0.9.0, and one campaign after the fixes.
+The fixes in the last six rows went to no further tester. No checked record showed a lost payment, a fork or a wrong balance: about 405,000 calls on 0.9.0, and one campaign after the fixes.
 
 ## Costs
 
@@ -50,7 +50,7 @@ The fixes in the last six rows went to no further tester. No checked record show
 
 - A standard call under `marrow-v1` takes 5% longer, in every pair of runs. The other three loads are within noise.
 - A small upgrade takes 10% longer from upload to finish, and 3 blocks from H where it took 1. Its p99 of finality is 14% higher.
-- A standard call under `marrow-v4` weighs 18% less. A cell's price of 1,500 leaves that module 1.20 times as dear for its weight.
+- A standard call under `marrow-v4` weighs 18% less. Its transfers now take 1.20 times the usual time for their weight, which is the manual's limit.
 - A validator is ready after 19 s, where it took 12. A fold under the standard traffic always ends with a caution.
 - An export takes 2 to 2.6 times the processor time. An audit's base takes 2.4% more disk. Payment records need room for five days.
 - A used ledger can be asked for the room of a second one.
@@ -63,7 +63,7 @@ The fixes in the last six rows went to no further tester. No checked record show
 - Many new tests against the old code. Their scripts failed on it.
 - The reading of small parts into the cache, and an error's weight, under a real cap on memory.
 - The time of admitting envelopes, and of the search for older copies.
-- `paid-ledger-fills-ready-disk` and `old-validators-words-prove-no-loss` after their fixes.
+- `paid-ledger-fills-ready-disk` after its fix, and `old-validators-words-prove-no-loss` with the command of 0.9.0.
 
 ## Leads, from reading only
 

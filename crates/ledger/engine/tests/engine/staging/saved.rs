@@ -4,7 +4,10 @@ use super::{
     early::{BANK, upload},
     *,
 };
-use stepwise_types::governance::Mode;
+use stepwise_types::{
+    BlockTimeChange,
+    governance::{Action, Mode},
+};
 
 /// What happens to a node, beside the events of any stager.
 #[derive(Clone, Debug)]
@@ -230,7 +233,7 @@ fn a_long_pause_under_traffic_and_a_restart_in_it_cost_no_work() {
 }
 
 /// Under a step of less than 4 million, the step decides which accounts of a fold are large.
-/// Protocol 7 takes no new block time in an upgrade's notice.
+/// Only a leader of 0.9.0 takes a new block time in an upgrade's notice.
 #[test]
 fn a_new_block_time_costs_only_the_work_that_it_changes() {
     let protocol = Protocol::numbered(6).unwrap();
@@ -239,7 +242,12 @@ fn a_new_block_time_costs_only_the_work_that_it_changes() {
         let mut follower = Follower::at_upload_under(protocol, runtime, &accounts(1000, 60), scale, 16);
         follower.stage_all();
         let (step_weight, items) = (follower.chain.state.params().step_weight, follower.staged_items());
-        let height = crate::block_times::schedule(&mut follower.chain, 12_000, 0, 3);
+        let chain = &mut follower.chain;
+        let height = chain.state.height() + 1 + chain.state.notice_blocks(false);
+        let sequence = chain.state.system().ballots.sequence;
+        let slower = Action::BlockTime(BlockTimeChange { block_time_ms: 12_000, height });
+        assert_eq!(crate::raise::decide_as_released(chain, slower), None);
+        assert_eq!(chain.govern(chain.ready_for(sequence, 0..3)), 3);
         follower.chain.idle_until(height);
         assert_eq!(follower.chain.state.params().step_weight, 2 * step_weight);
         if restarts {
