@@ -15,7 +15,8 @@ def test_the_page_on_work_across_accounts_works_as_written(tmp_path, env):
     follow("docs/upgrade/across-accounts.md", tmp_path, env)
     module = tmp_path / "escrow/dist/escrow.wasm"
     checked = stepwise("runtime", "check", module, "--against", RUNTIMES / "marrow-v4.1.wasm")
-    assert (checked["layout"], checked["differences"]) == (5, ["+ query escrow: {currency: string}"])
+    differences = ["+ query escrow: {currency: string}", "+ sum escrow (register 4)"]
+    assert (checked["layout"], checked["differences"]) == (5, differences)
 
 
 def test_the_guide_works_as_written(tmp_path, env):
