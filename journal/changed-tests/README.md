@@ -67,3 +67,4 @@ Each change to an existing test or judge, with its reason and a second reader's 
 | [for-0.10.0-files.md](for-0.10.0-files.md) | Tests that changed with the second fixes to paying files |
 | [for-0.10.0-second-reading.md](for-0.10.0-second-reading.md) | Second reading of the tests that changed for 0.10.0 |
 | [for-0.10.0-late.md](for-0.10.0-late.md) | Tests that changed after the second reading for 0.10.0 |
+| [for-0.10.0-third-reading.md](for-0.10.0-third-reading.md) | Reading of the late test changes for 0.10.0 |
