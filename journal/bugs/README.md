@@ -114,6 +114,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [named-node-on-rival-history-passes.md](checks/named-node-on-rival-history-passes.md) | A recovery and a successor passed, though a named node was on another history |
 | [new-register-read-as-empty.md](checks/new-register-read-as-empty.md) | `migrate` read a new register as empty |
 | [new-registers-never-compared.md](checks/new-registers-never-compared.md) | Nothing compared a call or a query that reads a new register |
+| [random-load-trips-the-drill.md](checks/random-load-trips-the-drill.md) | A drill's test failed when its random load found the planted bug |
 | [rehearsal-waited-for-a-quorum.md](checks/rehearsal-waited-for-a-quorum.md) | A rehearsal on a chain's snapshot swept at a fraction of the pace |
 | [rehearse-counts-non-members.md](checks/rehearse-counts-non-members.md) | `rehearse` failed a right module if an account's owner was no member |
 | [rehearse-fails-after-key-rotation.md](checks/rehearse-fails-after-key-rotation.md) | `rehearse` failed after a member had rotated its key |

@@ -180,8 +180,13 @@ impl Network {
 
     /// Starts standard traffic that goes on until it is told to finish.
     pub fn load(&self) -> Running {
-        let mut load =
-            self.start(&format!("load --dir net --snapshot genesis --rate {LOAD_RATE} --duration 1h"));
+        self.load_with("")
+    }
+
+    /// The same with further options.
+    pub fn load_with(&self, options: &str) -> Running {
+        let line = format!("load --dir net --snapshot genesis --rate {LOAD_RATE} --duration 1h {options}");
+        let mut load = self.start(line.trim_end());
         load.wait_for("block ");
         load
     }
