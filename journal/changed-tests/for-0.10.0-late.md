@@ -7,3 +7,5 @@
 | The other tests in `rehearse/tests/fit.rs` | A further argument to `Fit::of` | Mechanical |
 | `test_the_page_on_work_across_accounts_works_as_written` | It also expects the line `+ sum escrow (register 4)` | `runtime check` now lists the registers that come and go. The list is still compared whole |
 | `a_module_that_creates_money_is_stopped_and_replaced_under_checked_load` | Its load has a fixed seed | [A random one could show the planted bug to the trial](../bugs/checks/random-load-trips-the-drill.md), before the drill began |
+
+Another model read the last row, and allowed it: the seed repairs the setup, no assertion, command or timeout changed, and the trial still runs. A run that is over 90 s late can still fail. The cause of the failure in CI is inferred from its two reproductions.
