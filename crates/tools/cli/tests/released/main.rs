@@ -9,6 +9,10 @@ use serde_json::Value;
 use std::{collections::BTreeSet, fs, path::Path, process::Command, time::Duration};
 use stepwise_types::{Phase, Protocol};
 
+/// That chain has records of payment ids, which its release's export did not mention.
+const NOTE_OF_0_9_0: &str =
+    r#"{"not_exported":{"kinds":["block-time","weight","way-back","payment-ids"]},"member":null}"#;
+
 /// The member to which `make` added a key. That release's export left it out.
 const KEYS_OF_0_7_0: &str = concat!(
     r#"{"member":"fa471b347a3c5f0a42d2aa8024745101a1b6014cd1be1a130dc0d4b583234511","keys":["#,
@@ -281,6 +285,7 @@ fn check_files(version: &str, writes: u64) {
     };
     let mut right = rows(&fs::read(dir.join("rows.jsonl")).unwrap());
     right.extend((version == "0.7.0").then(|| KEYS_OF_0_7_0.to_owned()));
+    right.extend((version == "0.9.0").then(|| NOTE_OF_0_9_0.to_owned()));
     // These chains have a changed block time and a way back, which blanks in the first row have noted since 0.9.0.
     let note = format!("{}\t}}\n", " ".repeat(if matches!(version, "0.7.0" | "0.8.0") { 8 + 32 } else { 0 }));
     let exported = String::from_utf8(printed(dir, "export --snapshot snapshot")).unwrap();
