@@ -24,7 +24,7 @@ from network import Network
 from traffic import CALLS_PER_TRANSFER, CODE, processor_seconds
 from uneven import PERIOD_MS, withhold
 
-PARTS = ["transactions", "total_ms", "signatures_ms", "execution_ms", "commit_ms"]
+PARTS = ["transactions", "total_ms", "signatures_ms", "execution_ms", "commit_ms", "ahead_ms", "ahead_bytes"]
 
 
 class Capacity(Network):
@@ -94,7 +94,7 @@ class Capacity(Network):
         heights = range(first, last["height"] + 1)
         # After an overload, the report takes minutes.
         votes = self.votes(heights)
-        medians = (f"{part}={statistics.median_low(it[part] for it in votes)}" for part in PARTS)
+        medians = (f"{part}={statistics.median_low(it.get(part, 0) for it in votes)}" for part in PARTS)
         print("a voter's median block:", *medians, flush=True)
         return self.finish(load), heights, spent
 

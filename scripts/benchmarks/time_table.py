@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
-from statistics import median
+from statistics import mean, median
 from typing import Any
 
 GIB = 1 << 30
@@ -114,7 +114,10 @@ def phases(validators: list[Validator], enactment: int, finish: int) -> Iterator
 def block_times(name: str, blocks: list[dict[str, float]]) -> str:
     spent = sorted(it["total_ms"] + it["recovery_ms"] for it in blocks)
     parts = ("transactions", "signatures_ms", "execution_ms", "sweep_ms", "commit_ms", "discarded_ms")
-    medians = (f"{median(it[part] for it in blocks):.0f}" for part in parts)
+    medians = [f"{median(it[part] for it in blocks):.0f}" for part in parts]
+    # Logs from before 0.10.0 have no work ahead.
+    medians.append(f"{median(it.get('ahead_ms', 0) for it in blocks):.0f}")
+    medians.append(f"{mean(it.get('ahead_bytes', 0) for it in blocks) / 1000:.0f}")
     return row(name, len(spent), f"{median(spent):.0f}", spent[len(spent) * 99 // 100], spent[-1], *medians)
 
 
@@ -130,7 +133,7 @@ def tables(validators: list[Validator], enactment: int, finish: int) -> Iterator
         yield phase.shares("All", machines)
         if slowest in machines:
             yield phase.shares(slowest.name, [slowest])
-    parts = ("Calls", "Signatures", "Execution", "Sweep", "Commit", "Discarded")
+    parts = ("Calls", "Signatures", "Execution", "Sweep", "Commit", "Discarded", "Ahead", "Its mean kB")
     yield heading("Blocks, in ms", "Count", "Median", "p99", "Worst", *parts)
     for phase in found[1:]:
         machines = list(phase.ends)

@@ -19,6 +19,10 @@ pub struct Work {
     pub staging: Duration,
     /// How long the block waited for its steps to be staged. Not part of the total, but it counts against the budget.
     pub recovery: Duration,
+    /// The work on its leader's hints, before the block came. Not part of the total, but a block without hints takes that longer.
+    pub ahead: Duration,
+    /// The bytes of those hints that this node sent and received.
+    pub ahead_bytes: u64,
     /// Whether this node proposed the block.
     pub led: bool,
     /// Whether it stopped building at its [fuse](crate::pace::fuse).

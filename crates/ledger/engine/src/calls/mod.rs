@@ -11,6 +11,7 @@ pub(crate) mod intake;
 mod journal;
 mod logic;
 pub(crate) mod long_lived;
+pub(crate) mod named;
 pub(crate) mod numbering;
 mod pass;
 pub(crate) mod payment_ids;

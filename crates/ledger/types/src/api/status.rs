@@ -342,6 +342,12 @@ pub struct Work {
     /// Waiting for the block's steps to be staged. It is not part of the total.
     #[serde(default)]
     pub recovery_ms: f64,
+    /// Working on the leader's hints before the block came. It is not part of the total.
+    #[serde(default)]
+    pub ahead_ms: f64,
+    /// The bytes of those hints that the node sent and received.
+    #[serde(default)]
+    pub ahead_bytes: u64,
     /// The node proposed the block.
     pub led: bool,
     /// It stopped building the block at half the budget.

@@ -36,7 +36,7 @@ pub struct Gauge {
 }
 
 impl Gauge {
-    /// Notes the `time` of a block apart from its sweep.
+    /// Notes the `time` of a block apart from its sweep, with what was done ahead for it.
     pub fn record(&mut self, height: Height, Load { weight, limit }: Load, time: Duration, budget: Duration) {
         self.budget = budget;
         if weight >= limit / BUSY_PARTS && !time.is_zero() {

@@ -201,6 +201,7 @@ impl Jobs {
 
     /// Records a block whose state is written, and moves the head on if it was a rival's.
     fn committed(&self, state: State, transactions: usize, work: Work) {
+        let work = self.work.with_ahead(state.height(), work);
         log(&state, transactions, &work);
         let (height, head) = (state.height(), self.heads.get().map(|head| head.hash));
         let budget = state.last_params().budget();
@@ -296,6 +297,8 @@ fn log(state: &State, transactions: usize, work: &Work) {
         discarded_ms = work.discarded.as_millis() as u64,
         staging_ms = work.staging.as_millis() as u64,
         recovery_ms = work.recovery.as_millis() as u64,
+        ahead_ms = work.ahead.as_millis() as u64,
+        ahead_bytes = work.ahead_bytes,
         led = work.led,
         "committed"
     );

@@ -18,6 +18,9 @@ const WORK_BLOCKS: usize = 10_000;
 /// The blocks that a [`CallsWeight`] covers.
 const WEIGHED_BLOCKS: usize = 10;
 
+/// Hints count for so many blocks beyond the final one.
+const HINTED_BLOCKS: Height = 16;
+
 pub struct WorkLog {
     life: Arc<Life>,
     log: Mutex<Log>,
@@ -33,6 +36,8 @@ struct Log {
     /// That block's, or the last one's.
     load: Load,
     gauge: Gauge,
+    /// The time and the bytes of the hints for blocks that are not written yet.
+    ahead: BTreeMap<Height, (Duration, u64)>,
     /// The latest first.
     weighed: VecDeque<Weighed>,
 }
@@ -58,6 +63,24 @@ impl WorkLog {
     /// Notes how full the block is whose state is being written.
     pub(super) fn set_load(&self, load: Load) {
         self.log.lock().load = load;
+    }
+
+    /// Notes some time and bytes that have gone on hints for a block.
+    pub(super) fn note_ahead(&self, height: Height, time: Duration, bytes: usize) {
+        let last = self.life.height();
+        if (last + 1..=last + HINTED_BLOCKS).contains(&height) {
+            let mut log = self.log.lock();
+            let sums = log.ahead.entry(height).or_default();
+            *sums = (sums.0 + time, sums.1 + bytes as u64);
+        }
+    }
+
+    /// Adds those to the rest of the work on a block.
+    pub(super) fn with_ahead(&self, height: Height, work: Work) -> Work {
+        let mut log = self.log.lock();
+        let (ahead, ahead_bytes) = log.ahead.remove(&height).unwrap_or_default();
+        log.ahead.retain(|later, _| *later > height);
+        Work { ahead, ahead_bytes, ..work }
     }
 
     /// Notes what a final block's calls have weighed.
@@ -97,7 +120,8 @@ impl WorkLog {
             log.work.pop_first();
         }
         let load = log.load;
-        log.gauge.record(height, load, work.total() - work.sweep, budget);
+        // A block whose leader gives no hints has to do that work too.
+        log.gauge.record(height, load, work.total() - work.sweep + work.ahead, budget);
         log.storing = None;
         drop(log);
         self.life.wake();

@@ -4,7 +4,7 @@
 //! what arrives while it builds, and shows its block as soon as it can. Voters run it, and then wait for its stamp.
 
 use crate::{
-    blocks::{Head, Heads, Jobs, Read, Reader},
+    blocks::{Head, Heads, Hints, Jobs, Read, Reader},
     chain::Chain,
     clock::Clock,
     env::Env,
@@ -19,7 +19,7 @@ use std::{
     sync::mpsc::{self, Sender},
     time::Duration,
 };
-use stepwise_engine::State;
+use stepwise_engine::{CALLS_PER_THREAD, State};
 use stepwise_producer::{Answer, Built, Offer, Request};
 use stepwise_types::{Block, Transaction};
 
@@ -29,6 +29,10 @@ const LATE_PAUSE: Duration = Duration::from_millis(20);
 /// Validators turn to the next leader an eighth of a block time after a slot that brought no proposal. Their
 /// transactions have reached it by the block time over this.
 const TAKEOVER_DIVISOR: u64 = 5;
+
+/// A leader gives hints so many times in a block time, for so many calls at most.
+const HINT_ROUNDS: u32 = 24;
+const HINTED_AT_ONCE: usize = 16_384;
 
 /// Builds this validator's proposals.
 pub struct Leader {
@@ -40,6 +44,7 @@ pub struct Leader {
     pub heads: Arc<Heads>,
     pub jobs: Arc<Jobs>,
     pub reader: Arc<Reader>,
+    pub hints: Arc<Hints>,
     pub messages: Arc<Messages>,
     pub pool: Arc<Pool>,
 }
@@ -67,15 +72,23 @@ impl Leader {
             let end = self.env.host.elapsed() + wait;
             self.env.wait_out(|| end.saturating_sub(self.env.host.elapsed())).await;
         }
-        let mut read = self.reader.begin(&parent).await;
-        tokio::select! {
+        let idle_time = || until_slot().saturating_sub(building_time() + ordering_time());
+        let build = async {
+            let mut read = self.reader.begin(&parent).await;
+            tokio::select! {
+                biased;
+                () = self.env.wait_out(idle_time) => {}
+                never = self.read_ahead(&parent, read.as_mut()) => match never {},
+            }
+            (self.env.host.elapsed(), self.build(parent.clone(), read).await)
+        };
+        // The first hints need the pool in order too, and must not make the block late.
+        let (start, built) = tokio::select! {
             biased;
-            () = self.env.wait_out(|| until_slot().saturating_sub(building_time() + ordering_time())) => {}
-            never = self.read_ahead(&parent, read.as_mut()) => match never {},
-        }
-
-        let start = self.env.host.elapsed();
-        let Built { block, state, set_aside, bug } = self.build(parent, read).await?;
+            built = build => built,
+            never = self.give_hints(&parent), if idle_time() > ordering_time() => match never {},
+        };
+        let Built { block, state, set_aside, bug } = built?;
         if let Some(reason) = bug {
             tracing::error!(%reason, "left work that met a bug out of its block");
         }
@@ -136,6 +149,28 @@ impl Leader {
         self.reader
             .read_for(parent, read, || async { self.pool.offer(self.cursor(parent)).await.transactions })
             .await
+    }
+
+    /// Gives hints for the calls that reach the pool, until they would fill the block. A few are not worth a message.
+    async fn give_hints(&self, parent: &State) -> Infallible {
+        let (mut cursor, mut calls) = (Some(self.cursor(parent)), Vec::new());
+        let mut room = parent.limits().transfers() as usize;
+        let pause = self.env.tick().max(parent.params().block_time() / HINT_ROUNDS);
+        while room > 0 && (cursor.is_some() || !calls.is_empty()) {
+            if let Some(from) = cursor.take() {
+                let Offered { transactions, rest, .. } = self.pool.offer(from).await;
+                calls.extend(transactions);
+                cursor = rest;
+            }
+            if calls.len() >= CALLS_PER_THREAD || cursor.is_none() {
+                let round = Vec::from_iter(calls.drain(..calls.len().min(room).min(HINTED_AT_ONCE)));
+                room -= round.len();
+                self.hints.give(parent, round).await;
+            }
+            self.env.host.sleep(if calls.len() < CALLS_PER_THREAD { pause } else { self.env.tick() }).await;
+            self.jobs.after_large_block().await;
+        }
+        pending().await
     }
 
     /// Passes on what reaches the pool after `cursor`, for as long as the block takes it.

@@ -1,7 +1,7 @@
 //! Sends transactions and governance messages to the coming leaders, and receives them.
 
 use crate::{
-    blocks::{Head, Heads, Jobs, Reader},
+    blocks::{Head, Heads, Hints, Jobs, Reader},
     clock::Clock,
     env::Env,
     links::decode,
@@ -33,6 +33,7 @@ pub struct Forwarder {
     pub heads: Arc<Heads>,
     pub jobs: Arc<Jobs>,
     pub reader: Arc<Reader>,
+    pub hints: Arc<Hints>,
     pub messages: Arc<Messages>,
     pub pool: Arc<Pool>,
 }
@@ -88,9 +89,10 @@ impl Forwarder {
 
     pub async fn receive_messages(&self, link: &Link) -> Infallible {
         loop {
-            let reader = self.reader.clone();
-            let waiting =
-                waiting(link).await.filter(move |(peer, bytes)| !reader.hear(*peer, bytes.as_ref()));
+            let (reader, hints) = (self.reader.clone(), self.hints.clone());
+            let waiting = (waiting(link).await)
+                .filter(move |(peer, bytes)| !reader.hear(*peer, bytes.as_ref()))
+                .filter(move |(peer, bytes)| !hints.hear(*peer, bytes.as_ref()));
             let receive =
                 |(protocols, coverages, messages): &(Arc<Protocols>, Arc<Coverages>, Arc<Messages>)| {
                     let batches = waiting

@@ -1,7 +1,7 @@
 //! Builds a node's parts. Each gets handles only to parts that were built before it, so they form no circle.
 
 use crate::{
-    blocks::{Commits, Finalizer, Heads, Jobs, NewsFeed, Reader, Warmth, WorkLog},
+    blocks::{Commits, Finalizer, Heads, Hints, Jobs, NewsFeed, Reader, Warmth, WorkLog},
     chain::Chain,
     clock::Clock,
     driver::{Driver, Leader, Sweeper},
@@ -36,6 +36,7 @@ pub struct Parts {
     pub work: Arc<WorkLog>,
     pub jobs: Arc<Jobs>,
     pub reader: Arc<Reader>,
+    pub hints: Arc<Hints>,
     pub messages: Arc<Messages>,
     pub pool: Arc<Pool>,
     pub keeper: Arc<Keeper>,
@@ -79,6 +80,7 @@ impl Parts {
         let jobs = part!(Jobs::new(env, life, heads, work, commits, news));
         let warmth = part!(Warmth::new(env, chain, life, jobs));
         let reader = part!(Reader::new(env, voting, heads, jobs));
+        let hints = part!(Hints::new(env, voting, heads, jobs, work));
         let finalizer = part!(Finalizer::new(env, chain, life, commits, jobs, warmth));
 
         let messages = part!(Messages::new(chain, life, voting, protocols, heads));
@@ -86,7 +88,7 @@ impl Parts {
         let keeper = part!(Keeper { env, chain, life, voting, clock, heads, jobs, messages, pool });
 
         let leader =
-            part!(Leader { env, chain, life, protocols, clock, heads, jobs, reader, messages, pool });
+            part!(Leader { env, chain, life, protocols, clock, heads, jobs, reader, hints, messages, pool });
         let epoch = None;
         let driver = part!(Driver {
             epoch,
@@ -112,6 +114,7 @@ impl Parts {
             heads,
             jobs,
             reader,
+            hints,
             messages,
             pool
         });
@@ -165,6 +168,7 @@ impl Parts {
             work,
             jobs,
             reader,
+            hints,
             messages,
             pool,
             keeper,

@@ -158,6 +158,7 @@ async fn validate(
         parts.protocols.advertise(&links.governance, *keeps_protocol),
         parts.coverages.tell(&links.governance),
         parts.reader.run(&links.governance),
+        parts.hints.run(&links.governance),
         parts.forwarder.receive_messages(&links.governance),
         parts.forwarder.receive_transactions(&links.transactions),
         parts.keeper.admit_due(),

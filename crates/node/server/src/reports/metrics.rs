@@ -36,6 +36,8 @@ pub struct Metrics {
     answers: Family<Answer, Counter>,
     block_work: Histogram,
     staging: Counter<f64, AtomicU64>,
+    ahead: Counter<f64, AtomicU64>,
+    ahead_bytes: Counter,
 }
 
 impl Metrics {
@@ -43,6 +45,8 @@ impl Metrics {
         Self {
             answers: Family::default(),
             staging: Counter::default(),
+            ahead: Counter::default(),
+            ahead_bytes: Counter::default(),
             block_work: Histogram::new(exponential_buckets(1.0 / 256.0, 2.0, 12)),
         }
     }
@@ -53,6 +57,8 @@ impl Metrics {
 
     pub fn observe_block(&self, work: &Work) {
         self.staging.inc_by(work.staging.as_secs_f64());
+        self.ahead.inc_by(work.ahead.as_secs_f64());
+        self.ahead_bytes.inc_by(work.ahead_bytes);
         self.block_work.observe((work.total() + work.recovery).as_secs_f64());
     }
 
@@ -66,6 +72,8 @@ impl Metrics {
             self.block_work.clone(),
         );
         registry.register("staging_seconds", "Processor time of staging", self.staging.clone());
+        registry.register("ahead_seconds", "Wall time on hints, before their blocks", self.ahead.clone());
+        registry.register("ahead_bytes", "Bytes of hints, sent and received", self.ahead_bytes.clone());
         register_node(&mut registry, node);
         register_voters(&mut registry, node);
         register_pool(&mut registry, node);

@@ -310,6 +310,8 @@ pub fn work(work: Work) -> api::Work {
         total_ms: milliseconds(work.total()),
         staging_ms: milliseconds(work.staging),
         recovery_ms: milliseconds(work.recovery),
+        ahead_ms: milliseconds(work.ahead),
+        ahead_bytes: work.ahead_bytes,
         led: work.led,
         blew_fuse: work.blew_fuse,
         catching_up: work.catching_up,

@@ -13,6 +13,7 @@ mod disasters;
 mod faults;
 mod fold;
 mod followers;
+mod hints;
 mod home;
 mod kept_blocks;
 mod keys;
