@@ -4,7 +4,7 @@ Both were known from reading. A model, testing 0.9.0 from outside, showed L8 wit
 
 **Cause.** The state has only the ids of those payments, so a copy is found by trying starts. Only a client's request tried any. It tried the first 256 lives on record, whether or not they could be this payment's, and then took it for new.
 
-**Fix.**
+**The first fix.**
 
 - The search covers only the starts that this expiry can have had before the raise. That alone finds the payment of L7's test, which has few.
 - If more than 256 are left, the node cannot know, and refuses with a retryable answer. `/v1/outcome` says `unknown`. It does so too once such an outcome may have been forgotten, where it said `expired` for a copy that had paid.
@@ -19,10 +19,33 @@ Both were known from reading. A model, testing 0.9.0 from outside, showed L8 wit
 
 **A gap in the first fix.** It skipped the search for a call whose nonce names its start, since the supplied clients sign no copy of that. A bank's own signer can, and a tester's `named-copy-runs-again-after-the-raise` paid twice. These are searched too now: `a_pool_takes_no_payment_that_names_its_start_after_a_copy_of_protocol_5`.
 
-**What remains.** Past 256 starts such a call is let through, since refusing it would shut out the supplied clients: `known_issue_a_named_payment_is_refused_after_its_copy_among_many_starts`. Protocol 6 is frozen, so under it a lying leader can still run a copy that the bank has signed: `known_issue_no_block_of_protocol_6_holds_a_copy_of_a_payment_of_protocol_5`. Below protocol 6, copies are different payments by the rules.
-
 ## What it shuts out
 
-This is open, and 0.9.0 did not have it. In a tester's `raise-shuts-out-supplied-clients`, one bank made 260 long-lived payments under protocol 5. After the raise, another bank's ordinary payments from Python's `settle` and from `tx sign` got 503 and expired. Of those with a 202 at the raise, 4 of 29 and 2 of 23 were dropped. With 200 lives all ran.
+That fix was a regression. In a tester's `raise-shuts-out-supplied-clients`, one bank made 260 long-lived payments under protocol 5. After the raise, another bank's ordinary payments from Python's `settle` and from `tx sign` got 503 and expired. Of those with a 202 at the raise, 4 of 29 and 2 of 23 were dropped. With 200 lives all ran. Those signers give a short-lived payment a nonce that names no start. A call whose nonce named one was let through instead, and could run twice.
 
-Those signers give a short-lived payment a wholly random nonce, which names no start. The search also counts lives of every member and every expiry. Naming the start in both signers would not help installed clients. An exact list of the starts that each expiry has had would, and needs one pass over the old outcomes.
+| Option | Verdict |
+|---|---|
+| List the exact starts of each expiry, from one pass over the old outcomes | Impossible. An outcome is filed under twice its expiry less its start, with the block in which it ran, and that does not give the expiry |
+| Take the expiries from those blocks | A node may have pruned them, or never had them |
+| Have both signers name their start | It does nothing for installed clients, and keeps the wrong answer for named calls |
+| **Try every start, in an index in memory** | Taken. One pass gives four bytes of each id, and rules out starts after the block in which a payment ran. A start then costs one hash |
+| The same in blocks | No weight charges for it, so one block could take many seconds. A block still tries 256 starts, and no longer refuses what it cannot tell |
+
+A pool stops after hashing 32 MiB, which is about 190,000 starts for a transfer. It then refuses any call outside an envelope, whatever its nonce.
+
+The search for one new transfer took this long, on two quiet cores, with one payment in each of so many blocks. Three alternating runs differed by under 6%.
+
+| Possible starts | Before | After | First search in a process |
+|---|---|---|---|
+| 200 | 0.36 ms | 0.37 ms | 3.0 ms |
+| 260 | 0.50 ms, and refused | 0.05 ms | 4.2 ms |
+| 3,600 | 0.57 ms, and refused | 0.76 ms | 8.5 ms |
+| 20,000 | 0.54 ms, and refused | 4.3 ms | 15 ms |
+
+The pool's one thread does this, so with 20,000 starts a node takes about 230 such payments a second, and envelopes wait behind them. At the raise it searches its whole queue at once. The pass was not timed on millions of outcomes.
+
+The script and its control now hold, with all 88 payments that had a 202. The tests are `many_lives_of_protocol_5_shut_out_no_new_payment_of_any_expiry`, `a_named_payment_is_refused_after_its_copy_among_many_starts` and `a_pool_refuses_a_payment_whose_starts_it_cannot_all_try`.
+
+## What remains
+
+A lying leader can run a copy that the bank has signed. Protocol 6 is frozen, so under it that takes no more: `known_issue_no_block_of_protocol_6_holds_a_copy_of_a_payment_of_protocol_5`. Under protocol 7 it takes over 256 possible starts: `known_issue_no_block_holds_a_copy_of_a_payment_of_protocol_5_among_many_starts`. The first fix barred that for calls whose nonce names no start, at the price above. A weight for each start would close it. Below protocol 6, copies are different payments by the rules.

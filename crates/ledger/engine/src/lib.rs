@@ -35,7 +35,7 @@ pub mod weight;
 
 pub use calls::admission::{Checked, Rejected};
 pub use calls::due::{DueShare, KIND as DUE_KIND, TriedDue};
-pub use calls::long_lived::{Copies, SEARCHED_STARTS};
+pub use calls::long_lived::{Copies, SEARCHED_BYTES, SEARCHED_STARTS, Searched};
 pub use calls::named::Named;
 pub use calls::payment_ids::{PAYMENT_ID_REUSED, PaymentRecord};
 pub use calls::signatures::{Signatures, all_signed, survives_panic};

@@ -97,6 +97,15 @@ impl Filed {
         Ok(Some(names))
     }
 
+    /// Of each outcome, the height through which it is kept, its name and its block.
+    pub fn all(self, tree: &Tree) -> impl Iterator<Item = Result<(Height, Hash, Height), Fault>> {
+        under(tree, self.prefix(), &[]).map(|record| {
+            let (key, value) = record?;
+            let ((through, name), (ran, _)): (_, (_, Outcome)) = (decode(&key)?, decode(&value)?);
+            Ok((Height::from_be_bytes(through), name, ran))
+        })
+    }
+
     /// The first height, `from` this one on, through which some outcome is kept.
     pub fn next_height(self, tree: &Tree, from: Height) -> Result<Option<Height>, Fault> {
         let first = under(tree, self.prefix(), &from.to_be_bytes()).next().transpose()?;

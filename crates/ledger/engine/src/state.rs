@@ -154,7 +154,7 @@ impl State {
             system: Arc::new(system),
             genesis: Arc::new(genesis),
             members: records::members(&tree)?,
-            long_lives: LongLives::after(&tree, header.height, Vec::new())?,
+            long_lives: LongLives::after(None, &tree, header.height, Vec::new())?,
             payment_ids: PaymentIds::default(),
             tree,
             header: Arc::new(header),
@@ -198,7 +198,7 @@ impl State {
         recent: Recent,
         (by_identity, payment_keys): (Vec<Receipt>, Vec<Hash>),
     ) -> Result<Self, Fault> {
-        let long_lives = LongLives::after(&tree, header.height, by_identity)?;
+        let long_lives = LongLives::after(Some(self), &tree, header.height, by_identity)?;
         let has_decided = system.ballots.sequence > self.system.ballots.sequence;
         let members = if has_decided { records::members(&tree)? } else { self.members.clone() };
         let params = Arc::new(system.params_after(&self.genesis.params, header.height));

@@ -6,6 +6,7 @@
 //! *Copies* of a transaction differ only in their start. They are one payment, so an outcome is filed under the
 //! identity that they share. Earlier protocols filed it under the id of the copy that ran.
 
+use super::older_outcomes::OlderOutcomes;
 use crate::{
     Fault, Rejection, State,
     ledger::leading,
@@ -14,13 +15,14 @@ use crate::{
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
+    ops::RangeInclusive,
     sync::{Arc, OnceLock},
 };
 use stepwise_state::Tree;
 use stepwise_types::{
     Hash, Height, Outcome, Receipt, Transaction,
     api::{Fate, TransactionStatus},
-    limits::{EXPIRY_WINDOW, MAX_LIFE_BLOCKS, MAX_PAYMENT_LIFE_BLOCKS},
+    limits::{EXPIRY_WINDOW, MAX_CALL_BYTES, MAX_LIFE_BLOCKS, MAX_PAYMENT_LIFE_BLOCKS},
 };
 
 /// A block forgets at most so many more outcomes than it adds.
@@ -29,8 +31,11 @@ const FORGOTTEN_PER_BLOCK: usize = 4096;
 /// Up to so many outcomes with one expiry are listed in memory. With more, each transaction is looked up.
 const LISTED_PER_EXPIRY: u64 = 4096;
 
-/// A search for a copy that is filed by id tries at most so many starts.
+/// A block tries at most so many starts for a copy that is filed by id.
 pub const SEARCHED_STARTS: usize = 256;
+
+/// A pool tries more for a shorter call. It hashes up to as many bytes as a block does for the longest.
+pub const SEARCHED_BYTES: usize = SEARCHED_STARTS * MAX_CALL_BYTES;
 
 /// A state remembers the starts to try for so many expiries.
 const REMEMBERED_EXPIRIES: usize = 1024;
@@ -38,12 +43,38 @@ const REMEMBERED_EXPIRIES: usize = 1024;
 /// The block in which a payment ran, and its outcome.
 type Ran = (Height, Outcome);
 
+/// What a thorough search for a payment's copies has found.
+#[derive(Debug, PartialEq)]
+pub enum Searched {
+    /// One has run.
+    Ran(Ran),
+    /// No long-lived one has, as far as the state shows.
+    NotOnRecord,
+    /// A copy may have run before protocol 6. There are too many starts to try, or its outcome may be forgotten.
+    Unknown,
+}
+
+impl Searched {
+    /// The block and the outcome, if a copy was found.
+    pub fn ran(self) -> Option<Ran> {
+        match self {
+            Self::Ran(ran) => Some(ran),
+            Self::NotOnRecord | Self::Unknown => None,
+        }
+    }
+}
+
 /// The last height whose state surely has the outcome of a transaction with this life.
 pub(super) fn kept_through(starts: Height, expires: Height) -> Height {
     expires.saturating_add(expires.saturating_sub(starts)).saturating_add(EXPIRY_WINDOW)
 }
 
-/// The same for the longest-lived copy that there can be.
+/// The start of a transaction with this expiry whose outcome is kept `through` that height.
+fn start_of(through: Height, expires: Height) -> Height {
+    expires.saturating_sub(through.saturating_sub(kept_through(expires, expires)))
+}
+
+/// The last such height for the longest-lived copy that there can be.
 fn kept_for_all_copies(expires: Height) -> Height {
     kept_through(expires.saturating_sub(MAX_LIFE_BLOCKS), expires)
 }
@@ -61,27 +92,38 @@ pub(crate) struct LongLives {
     has_any_by_id: bool,
     /// What [`Copies`] has found out for each expiry.
     older_starts: Arc<Mutex<BTreeMap<Height, Arc<OlderStarts>>>>,
+    /// The index of those outcomes, once a search has needed it.
+    older_outcomes: Arc<Mutex<Option<Arc<OlderOutcomes>>>>,
 }
 
 /// The starts with which a payment of one expiry may be filed by id.
 struct OlderStarts {
+    /// The heights through which its outcome may be kept. Each gives one start.
+    kept: RangeInclusive<Height>,
+    /// The latest few.
     listed: Vec<Height>,
-    /// False if there are too many to list, or if such an outcome may have been forgotten.
     are_all: bool,
 }
 
 impl LongLives {
-    pub fn after(tree: &Tree, height: Height, latest: Vec<Receipt>) -> Result<Self, Fault> {
+    pub fn after(
+        parent: Option<&State>,
+        tree: &Tree,
+        height: Height,
+        latest: Vec<Receipt>,
+    ) -> Result<Self, Fault> {
         let [first, last] = [1, 1 + EXPIRY_WINDOW].map(|ahead| kept_for_all_copies(height + ahead));
         let may_have_short_copy = Filed::ByIdentity.next_height(tree, first)?.is_some_and(|it| it <= last);
         let expiring = (0..=EXPIRY_WINDOW).filter(|_| may_have_short_copy).map(|_| OnceLock::new()).collect();
         let has_any_by_id = Filed::ById.next_height(tree, 0)?.is_some();
+        let same_table = parent.filter(|it| has_any_by_id && it.rules().has_one_payment_identity);
         Ok(Self {
             may_have_short_copy,
             expiring,
             latest: latest.into(),
             has_any_by_id,
             older_starts: Arc::default(),
+            older_outcomes: same_table.map(|it| it.long_lives.older_outcomes.clone()).unwrap_or_default(),
         })
     }
 }
@@ -120,29 +162,68 @@ pub struct Copies<'s> {
 }
 
 impl Copies<'_> {
-    /// How the payment has ended, if a long-lived copy of it or a repeat has run and the state still knows.
+    /// How the payment has ended, if a long-lived copy of it or a repeat has run and a few lookups find that.
     pub fn ran(&self, transaction: &Transaction) -> Result<Option<Ran>, Fault> {
-        let state = self.state;
         if transaction.payment_key().is_some() {
-            return state.paid(transaction);
+            return self.state.paid(transaction);
         }
-        if let filed @ Some(_) = state.filed(transaction)? {
+        if let filed @ Some(_) = self.state.filed(transaction)? {
             return Ok(filed);
         }
-        let Some(starts) = self.older_starts(transaction)? else { return Ok(None) };
-        starts
-            .listed
-            .iter()
-            .find_map(|starts| state.filed_by_id(transaction, *starts).transpose())
-            .transpose()
+        self.ran_with_listed_start(transaction)
     }
 
-    /// Whether the rules allow only one copy, and one of an earlier protocol may have run that [`Self::ran`] misses.
-    /// Only another signer than the supplied clients can have copied one that names its start, so that is let through.
-    pub fn may_miss(&self, transaction: &Transaction) -> Result<bool, Fault> {
-        Ok(self.state.rules().has_one_payment_identity
-            && self.older_starts(transaction)?.is_some_and(|starts| !starts.are_all)
-            && !transaction.names_start(self.state.chain_id()))
+    /// The same with every start, if the rules allow only one copy.
+    pub fn search(&self, transaction: &Transaction) -> Result<Searched, Fault> {
+        let state = self.state;
+        let starts = match state.rules().has_one_payment_identity {
+            true => self.older_starts(transaction)?,
+            false => None,
+        };
+        let is_indexed = starts.as_ref().is_some_and(|starts| !starts.are_all);
+        let found = if is_indexed { state.filed(transaction)? } else { self.ran(transaction)? };
+        match (found, starts) {
+            (Some(ran), _) => Ok(Searched::Ran(ran)),
+            (None, Some(starts)) if is_indexed => self.search_index(transaction, &starts.kept),
+            (None, Some(starts)) if state.height() > *starts.kept.start() => Ok(Searched::Unknown),
+            (None, _) => Ok(Searched::NotOnRecord),
+        }
+    }
+
+    fn ran_with_listed_start(&self, transaction: &Transaction) -> Result<Option<Ran>, Fault> {
+        let Some(starts) = self.older_starts(transaction)? else { return Ok(None) };
+        let filed = |starts: &Height| self.state.filed_by_id(transaction, *starts).transpose();
+        starts.listed.iter().find_map(filed).transpose()
+    }
+
+    fn search_index(
+        &self,
+        transaction: &Transaction,
+        kept: &RangeInclusive<Height>,
+    ) -> Result<Searched, Fault> {
+        let (state, index) = (self.state, self.older_outcomes()?);
+        let groups = index.kept_through(kept.clone()).iter();
+        let mut possible = groups
+            .map(|group| (start_of(group.through, transaction.expires), group))
+            .filter(|(starts, group)| *starts <= group.last_ran);
+        let most = SEARCHED_STARTS.max(SEARCHED_BYTES / transaction.encoded_size());
+        for (starts, group) in possible.by_ref().take(most) {
+            if index.may_have(group, &transaction.id_with(Some(starts), state.chain_id()))
+                && let Some(ran) = state.filed_by_id(transaction, starts)?
+            {
+                return Ok(Searched::Ran(ran));
+            }
+        }
+        let is_sure = possible.next().is_none() && state.height().max(index.height) <= *kept.start();
+        Ok(if is_sure { Searched::NotOnRecord } else { Searched::Unknown })
+    }
+
+    fn older_outcomes(&self) -> Result<Arc<OlderOutcomes>, Fault> {
+        let mut known = self.state.long_lives.older_outcomes.lock();
+        if let Some(index) = &*known {
+            return Ok(index.clone());
+        }
+        Ok(known.insert(Arc::new(OlderOutcomes::read(&self.state.tree, self.state.height())?)).clone())
     }
 
     /// None if no earlier protocol can have run a copy.
@@ -159,15 +240,15 @@ impl Copies<'_> {
         if let known @ Some(_) = remembered.lock().get(&expires) {
             return Ok(known.cloned());
         }
-        // With an expiry, each height through which outcomes are kept gives one start.
         let [first, last] = [latest, earliest].map(|starts| kept_through(starts, expires));
         let (mut listed, mut next) = (Vec::new(), Filed::ById.next_height(&state.tree, first)?);
         while let Some(through) = next.filter(|it| *it <= last && listed.len() < SEARCHED_STARTS) {
-            listed.push(earliest + (last - through));
+            listed.push(start_of(through, expires));
             next = Filed::ById.next_height(&state.tree, through + 1)?;
         }
-        let are_all = next.is_none_or(|through| through > last) && state.height() <= first;
-        let (starts, mut remembered) = (Arc::new(OlderStarts { listed, are_all }), remembered.lock());
+        let are_all = next.is_none_or(|through| through > last);
+        let starts = Arc::new(OlderStarts { kept: first..=last, listed, are_all });
+        let mut remembered = remembered.lock();
         if remembered.len() < REMEMBERED_EXPIRIES {
             remembered.insert(expires, starts.clone());
         }
@@ -256,7 +337,7 @@ impl State {
     /// Whether the next block must leave out the transaction with this `id` as a repeat.
     pub(crate) fn try_has_run(&self, id: &Hash, transaction: &Transaction) -> Result<bool, Fault> {
         let searches = self.long_lives.has_any_by_id && self.rules().keeps_payment_records;
-        Ok(self.is_on_record(id, transaction)? || searches && self.try_may_repeat_older(transaction)?)
+        Ok(self.is_on_record(id, transaction)? || searches && self.repeats_listed(transaction)?)
     }
 
     /// Whether it has run, or a copy that is found without trying starts. Only reliable until it expires.
@@ -289,19 +370,20 @@ impl State {
         Ok(Copies { state: self, last_by_id })
     }
 
-    /// Whether a copy of a transaction that has not expired may have run under an earlier protocol.
-    fn try_may_repeat_older(&self, transaction: &Transaction) -> Result<bool, Fault> {
-        if !self.long_lives.has_any_by_id || !self.rules().has_one_payment_identity {
-            return Ok(false);
-        }
-        let copies = self.copies()?;
-        let Some(starts) = copies.older_starts(transaction)? else { return Ok(false) };
-        Ok(copies.may_miss(transaction)? || !starts.listed.is_empty() && copies.ran(transaction)?.is_some())
+    /// Whether the few starts that a block tries show that a copy has run under an earlier protocol.
+    fn repeats_listed(&self, transaction: &Transaction) -> Result<bool, Fault> {
+        Ok(self.copies()?.ran_with_listed_start(transaction)?.is_some())
     }
 
-    /// The same for a pool. One that cannot be looked up counts as such.
+    /// Whether a copy of a transaction that has not expired may have run under an earlier protocol. One that cannot be
+    /// looked up counts as such.
     pub fn may_repeat_older(&self, transaction: &Transaction) -> bool {
-        self.try_may_repeat_older(transaction).unwrap_or(true)
+        let search = || {
+            let copies = self.copies()?;
+            let is_possible = copies.older_starts(transaction)?.is_some_and(|it| !it.listed.is_empty());
+            Ok::<_, Fault>(is_possible && copies.search(transaction)? != Searched::NotOnRecord)
+        };
+        self.long_lives.has_any_by_id && self.rules().has_one_payment_identity && search().unwrap_or(true)
     }
 
     /// How a payment has ended, if this state knows. It is `expired` if the transaction is long-lived and no long-lived
@@ -309,16 +391,17 @@ impl State {
     /// record shows every copy.
     pub fn ending_of(&self, transaction: &Transaction) -> Result<Option<TransactionStatus>, Fault> {
         let (id, expires) = (transaction.id(self.chain_id()), transaction.expires);
-        let copies = self.copies()?;
-        Ok(match copies.ran(transaction)? {
-            Some((height, outcome)) => Some(TransactionStatus::ran(id, height, outcome)),
-            None if copies.may_miss(transaction)? => None,
-            None if expires <= self.height() && self.has_record_for(transaction)? => {
+        Ok(match self.copies()?.search(transaction)? {
+            Searched::Ran((height, outcome)) => Some(TransactionStatus::ran(id, height, outcome)),
+            Searched::Unknown => None,
+            Searched::NotOnRecord if expires <= self.height() && self.has_record_for(transaction)? => {
                 Some(TransactionStatus::not_run(id, Fate::Expired))
             }
-            None => (transaction.starts.or(transaction.payment_key().map(|_| *transaction.life().start())))
-                .filter(|starts| (expires..=kept_through(*starts, expires)).contains(&self.height()))
-                .map(|_| TransactionStatus::not_run(id, Fate::Expired)),
+            Searched::NotOnRecord => {
+                (transaction.starts.or(transaction.payment_key().map(|_| *transaction.life().start())))
+                    .filter(|starts| (expires..=kept_through(*starts, expires)).contains(&self.height()))
+                    .map(|_| TransactionStatus::not_run(id, Fate::Expired))
+            }
         })
     }
 }

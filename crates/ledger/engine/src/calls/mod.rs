@@ -13,6 +13,7 @@ mod logic;
 pub(crate) mod long_lived;
 pub(crate) mod named;
 pub(crate) mod numbering;
+mod older_outcomes;
 mod pass;
 pub(crate) mod payment_ids;
 mod prepare;

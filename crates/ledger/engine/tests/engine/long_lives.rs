@@ -1,7 +1,7 @@
 //! A transaction that names its start runs once in its long life, and the state tells how it ended.
 
 use crate::{block_times::schedule, motions};
-use stepwise_engine::{Rejection, SEARCHED_STARTS, weight};
+use stepwise_engine::{Rejection, SEARCHED_BYTES, SEARCHED_STARTS, Searched, weight};
 use stepwise_fixtures::ledger::{Chain, accounts, member, transfer};
 use stepwise_state::Range;
 use stepwise_types::{Height, Nonce, Protocol, Transaction, api::Fate, limits::MAX_LIFE_BLOCKS};
@@ -174,11 +174,40 @@ fn a_pool_takes_no_copy_of_a_payment_of_protocol_5_however_many_starts_it_may_ha
         assert!(copies.iter().all(|copy| chain.state.may_repeat_older(copy)));
 
         let new = sign(&mut chain, 0, payments[0].expires, 2);
-        assert_eq!(chain.state.may_repeat_older(&new), starts > SEARCHED_STARTS);
-        assert_eq!(chain.state.copies().unwrap().may_miss(&new).unwrap(), starts > SEARCHED_STARTS);
+        assert!(!chain.state.may_repeat_older(&new));
+        assert_eq!(chain.state.copies().unwrap().search(&new).unwrap(), Searched::NotOnRecord);
         let enclosed = chain.enclose(None, &[transfer("a0", "a1", 2)]).remove(0);
         assert!(!chain.state.may_repeat_older(&enclosed));
     }
+}
+
+#[test]
+fn many_lives_of_protocol_5_shut_out_no_new_payment_of_any_expiry() {
+    let (mut chain, _) = raised_after(SEARCHED_STARTS as u64 + 9);
+    for _ in 0..3 {
+        let next = chain.state.height() + 1;
+        let lives =
+            Vec::from_iter((next..next + 100).step_by(9).map(|expires| sign(&mut chain, 0, expires, 1)));
+        let new = Vec::from_iter(lives.iter().map(|it| copy(&chain, it, None)));
+        assert!(!new.iter().any(|it| chain.state.may_repeat_older(it)));
+        assert_eq!(offer(&mut chain, &Vec::from_iter(&new)), new.len());
+    }
+}
+
+#[test]
+fn a_pool_refuses_a_payment_whose_starts_it_cannot_all_try() {
+    let (chain, payments) = raised_after(SEARCHED_STARTS as u64 + 9);
+    let long = Transaction { call: " ".repeat(SEARCHED_BYTES / SEARCHED_STARTS), ..payments[0].clone() };
+    assert_eq!(chain.state.copies().unwrap().search(&long).unwrap(), Searched::Unknown);
+    assert!(chain.state.may_repeat_older(&long));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lying leader runs the copy")]
+fn known_issue_no_block_holds_a_copy_of_a_payment_of_protocol_5_among_many_starts() {
+    let (mut chain, payments) = raised_after(SEARCHED_STARTS as u64 + 9);
+    let again = copy(&chain, &payments[0], None);
+    assert_eq!(offer(&mut chain, &[&again]), 0, "known issue: a lying leader runs the copy");
 }
 
 /// Whether a pool takes a payment that names its start, after so many of protocol 5 and then its copy have run.
@@ -202,8 +231,7 @@ fn a_pool_takes_no_payment_that_names_its_start_after_a_copy_of_protocol_5() {
 }
 
 #[test]
-#[should_panic = "it would run again"]
-fn known_issue_a_named_payment_is_refused_after_its_copy_among_many_starts() {
+fn a_named_payment_is_refused_after_its_copy_among_many_starts() {
     assert!(!takes_a_named_payment_whose_copy_ran_after(SEARCHED_STARTS as u64 + 9), "it would run again");
 }
 

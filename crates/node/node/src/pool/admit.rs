@@ -7,19 +7,19 @@ use crate::{
     priority::aside,
 };
 use std::sync::Arc;
-use stepwise_engine::{Checked, Copies, Fault, Rejected, Rejection, State};
+use stepwise_engine::{Checked, Copies, Fault, Rejected, Rejection, Searched, State};
 use stepwise_host::panics::contain;
 use stepwise_lifecycle::may_be_in_reach;
 use stepwise_pool::Answer;
 use stepwise_types::{
-    Hash, Height, Transaction,
+    Hash, Height, Outcome, Transaction,
     api::{WaitReason, are_sent_together},
 };
 
 pub type Verdicts = Vec<Result<Hash, Refused>>;
 
 const MAY_HAVE_RUN: &str = "it cannot tell whether this payment ran with another start before protocol 6. Send a new \
-                            payment in an envelope, or with a nonce that names its start";
+                            payment in an envelope";
 
 /// What became of a client's transaction.
 #[derive(Clone)]
@@ -108,15 +108,16 @@ impl Owner {
             let (is_barred, is_new) = (held.next() == Some(true), self.queue.get(&id).is_none());
             let must_sleep =
                 (parked.next() == Some(true) || is_barred && is_new) && self.queue.answer(&id).is_none();
-            match self.copy_has_run(&copies, id, &checked) {
-                Ok(false) if !state.has_run_lately(&id, &checked) => {}
-                Ok(_) => return Decided(Ok(id)),
+            let searched = match copies.search(&checked) {
+                Ok(searched) => searched,
                 Err(fault) => return Decided(Err(self.life.refuse(fault).into())),
+            };
+            let may_have_run = searched == Searched::Unknown;
+            if self.copy_has_run(searched.ran(), id, &checked) || state.has_run_lately(&id, &checked) {
+                return Decided(Ok(id));
             }
-            match copies.may_miss(&checked) {
-                Ok(false) => {}
-                Ok(true) => return Decided(Err(Refused::Early(MAY_HAVE_RUN.to_owned()))),
-                Err(fault) => return Decided(Err(self.life.refuse(fault).into())),
+            if may_have_run {
+                return Decided(Err(Refused::Early(MAY_HAVE_RUN.to_owned())));
             }
             if let Some(void) = void.filter(|void| void.covers(&checked)) {
                 return Decided(Err(Refused::Void(void)));
@@ -152,14 +153,14 @@ impl Owner {
         Ok(verdicts)
     }
 
-    /// Whether this payment is known to have run, under any start. Its id then has that outcome.
-    fn copy_has_run(&self, copies: &Copies<'_>, id: Hash, transaction: &Transaction) -> Result<bool, Fault> {
-        if let Some((height, outcome)) = copies.ran(transaction)? {
+    /// Whether this payment is known to have run, by what the state has `filed` or lately. Its id then has that outcome.
+    fn copy_has_run(&self, filed: Option<(Height, Outcome)>, id: Hash, transaction: &Transaction) -> bool {
+        if let Some((height, outcome)) = filed {
             self.statuses.lock().copy_ran(id, height, outcome);
-            return Ok(true);
+            return true;
         }
-        Ok(transaction.starts.is_some()
-            && self.statuses.lock().is_copy(id, &transaction.identity(&self.env.chain_id)))
+        transaction.starts.is_some()
+            && self.statuses.lock().is_copy(id, &transaction.identity(&self.env.chain_id))
     }
 
     /// A repeat of what has run is accepted even after its expiry, or its signer's removal. The signature that was
@@ -182,8 +183,8 @@ impl Owner {
         }
         let id = transaction.id(&self.env.chain_id);
         let has_run = self.statuses.lock().has_run(&id);
-        let has_run =
-            has_run || self.copy_has_run(copies, id, &transaction).map_err(|it| self.life.refuse(it))?;
+        let filed = || copies.ran(&transaction).map_err(|fault| self.life.refuse(fault));
+        let has_run = has_run || self.copy_has_run(filed()?, id, &transaction);
         if has_run && last_signed.as_ref().is_none_or(|(last, _)| !are_sent_together(last, &transaction)) {
             let is_signed = transaction.is_signed(&self.env.chain_id);
             *last_signed = Some((transaction, is_signed));

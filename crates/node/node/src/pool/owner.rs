@@ -128,8 +128,8 @@ impl Owner {
         let ran = gone.peek().map(|_| receipts.iter().map(|receipt| &receipt.id));
         let ran = HashSet::<_>::from_iter(ran.into_iter().flatten());
         let answer = |checked: &Arc<Checked>| {
-            if let Ok(ending) = state.copies().and_then(|copies| copies.ran(checked)) {
-                let (height, outcome) = ending?;
+            if let Ok(searched) = state.copies().and_then(|copies| copies.search(checked)) {
+                let (height, outcome) = searched.ran()?;
                 self.statuses.lock().copy_ran(checked.id(), height, outcome);
             }
             Some(checked.id())
