@@ -36,9 +36,9 @@ pub struct Log {
     pub shadowed: Option<Height>,
     /// The first finding of each kind, with those that block the upgrade first.
     pub findings: Vec<TrialFinding>,
-    /// Whether calls wait for a new register to be counted.
+    /// The first block whose calls wait for a new register to be counted.
     #[borsh(skip)]
-    pub awaits_count: bool,
+    pub awaits_count: Option<Height>,
     /// Whether the chain has run the module before, so that no call can stop it.
     #[borsh(skip)]
     pub is_of_rollback: bool,
@@ -54,7 +54,7 @@ impl Log {
             cursors: first_cursors(),
             shadowed: None,
             findings: Vec::new(),
-            awaits_count: false,
+            awaits_count: None,
             is_of_rollback: false,
         }
     }
@@ -120,16 +120,21 @@ impl Log {
 
     /// Its stored form, which starts with a checksum.
     pub fn encode(&self) -> Vec<u8> {
-        let body = [encode(self), self.coverage.trailer()].concat();
+        let body = [encode(self), self.coverage.trailer(), encode(&self.awaits_count)].concat();
         [&checksum(&body).0[..], &body].concat()
     }
 
-    /// Reads the stored form, unless it is damaged.
+    /// Reads the stored form, unless it is damaged. A count is not stored, so the shadow run goes back to the first block
+    /// that waited for one.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (sum, body) = bytes.split_first_chunk()?;
         let mut rest = Some(body).filter(|body| checksum(body).0 == *sum)?;
         let log = Self::deserialize(&mut rest).ok()?;
-        Some(Self { coverage: log.coverage.with_trailer(rest), ..log })
+        let coverage = log.coverage.with_trailer(rest);
+        let last = rest.get(coverage.trailer().len()..).unwrap_or_default();
+        let awaits_count = Option::<Height>::try_from_slice(last).unwrap_or_default();
+        let shadowed = awaits_count.map(|height| height.saturating_sub(1)).or(log.shadowed);
+        Some(Self { coverage, shadowed, awaits_count, ..log })
     }
 }
 

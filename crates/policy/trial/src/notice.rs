@@ -80,7 +80,9 @@ pub fn report(state: &State, log: &Log, is_ready: bool) -> Report {
     let is_last_chance = state.system().pending.iter().any(|it| state.height() + SPARE_BLOCKS >= it.deadline);
     if is_binding && is_behind && is_ready && is_last_chance {
         Report::Objection(Readiness::objection(format!("its shadow run is {waiting} blocks behind")))
-    } else if is_binding && (is_behind || log.awaits_count) || !is_time_to_report(state, log.coverage) {
+    } else if is_binding && (is_behind || log.awaits_count.is_some())
+        || !is_time_to_report(state, log.coverage)
+    {
         Report::Nothing
     } else {
         Report::Ready

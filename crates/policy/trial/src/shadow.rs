@@ -17,7 +17,7 @@ use crate::{
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_engine::{
-    Fault, Inverse, Reverter, State,
+    DUE_KIND, Fault, Inverse, Reverter, State,
     registers::{Counter, Effects},
 };
 use stepwise_inspect::{Item, Problem, accepts_in_call, changed_outcome};
@@ -54,8 +54,7 @@ const GAS_PER_WEIGHT: u64 = 10;
 /// The calls of one block, and how far they have been repeated.
 pub struct Shadow {
     fork: Fork,
-    /// Each with the number of its kind.
-    calls: Vec<(usize, Call)>,
+    calls: Vec<Numbered>,
     /// How many calls each kind has.
     kinds: Vec<usize>,
     next: usize,
@@ -94,6 +93,13 @@ enum Compared {
     Unaffordable,
 }
 
+/// A call, with the number of its kind and how many of that kind precede it in the block.
+struct Numbered {
+    call: Call,
+    kind: usize,
+    earlier: usize,
+}
+
 enum Call {
     Signed(Transaction),
     Scheduled(String),
@@ -107,8 +113,20 @@ impl Call {
         }
     }
 
+    /// The name of its schedule, if it has one.
+    fn schedule(&self) -> Option<String> {
+        let Self::Scheduled(text) = self else { return None };
+        let call: serde_json::Value = serde_json::from_str(text).unwrap_or_default();
+        Some(call[DUE_KIND]["schedule"].as_str().unwrap_or_default().to_owned())
+    }
+
+    /// Each schedule's calls are a kind of their own.
+    fn kind(&self) -> (String, Option<String>) {
+        (self.name(), self.schedule())
+    }
+
     /// The name at its top, however that is escaped. Any text will do for a call that no module can read.
-    fn kind(&self) -> String {
+    fn name(&self) -> String {
         let name = self.text().find('"').map_or("", |at| &self.text()[at..]);
         serde_json::Deserializer::from_str(name).into_iter().next().and_then(Result::ok).unwrap_or_default()
     }
@@ -122,14 +140,8 @@ impl Call {
 
     /// Whether it belongs to a schedule that this code lacks.
     fn is_retired_by(&self, code: &Code) -> bool {
-        let Self::Scheduled(text) = self else { return false };
-        let call: serde_json::Value = serde_json::from_str(text).unwrap_or_default();
-        !code
-            .runtime
-            .manifest()
-            .registers
-            .iter()
-            .any(|it| it.is_due() && call["due"]["schedule"] == it.name())
+        let registers = &code.runtime.manifest().registers;
+        self.schedule().is_some_and(|name| !registers.iter().any(|it| it.is_due() && it.name() == name))
     }
 }
 
@@ -149,7 +161,7 @@ impl Shadow {
         let scheduled = postings.calls().map_while(Result::ok).filter(|it| it.origin == Origin::Schedule);
         let scheduled = scheduled.filter_map(|it| Some(Call::Scheduled(it.unsigned?.0)));
         let block = stepwise_vm::Block { height: header.height, time_ms: header.time_ms };
-        let (mut numbers, mut kinds, mut calls) = (BTreeMap::<String, usize>::new(), Vec::new(), Vec::new());
+        let (mut numbers, mut kinds, mut calls) = (BTreeMap::<_, usize>::new(), Vec::new(), Vec::new());
         for call in scheduled.chain(body.transactions.into_iter().map(Call::Signed)) {
             let name = call.kind();
             let kind = numbers.get(&name).copied().unwrap_or(kinds.len());
@@ -157,8 +169,8 @@ impl Shadow {
                 numbers.insert(name, kind);
                 kinds.push(0);
             }
+            calls.push(Numbered { call, kind, earlier: kinds[kind] });
             kinds[kind] += 1;
-            calls.push((kind, call));
         }
         Self {
             fork: Fork::new(parent.tree().clone(), parent.system().layout, block),
@@ -222,12 +234,7 @@ impl Shadow {
         repeated
     }
 
-    fn repeat(
-        &mut self,
-        calls: &[(usize, Call)],
-        candidate: &Candidate,
-        weight: u64,
-    ) -> Result<Repeated, Fault> {
+    fn repeat(&mut self, calls: &[Numbered], candidate: &Candidate, weight: u64) -> Result<Repeated, Fault> {
         let runner = |Code { runtime, inverse, definers }: &Code| {
             let reverter = inverse.as_ref().map(Inverse::reverter).transpose()?;
             Ok::<_, Fault>(Runner {
@@ -243,7 +250,7 @@ impl Shadow {
             (candidate.worker()?, [runner(&candidate.old)?, runner(&candidate.new)?]);
         let mut repeated = Repeated::default();
         while worker.weight + (runners[0].gas + runners[1].gas) / GAS_PER_WEIGHT < weight
-            && let Some((kind, call)) = calls.get(self.next)
+            && let Some(Numbered { call, kind, earlier }) = calls.get(self.next)
         {
             let place = self.next;
             self.next += 1;
@@ -253,7 +260,7 @@ impl Shadow {
             self.fork.room = if is_rare && !self.is_hurried { RARE_ROOM } else { 1 };
             let is_due = self.only.as_ref().is_none_or(|only| only.contains(&place));
             let stride = self.kinds[*kind].div_ceil(HURRIED_CALLS);
-            let is_put_off = self.is_hurried && !place.is_multiple_of(stride);
+            let is_put_off = self.is_hurried && !earlier.is_multiple_of(stride);
             let (payer, start) = ((call.member(), *kind), worker.weight);
             let share =
                 self.shares.get(&payer).unwrap_or(&(SIGNER_WEIGHT as i64)) + SIGNER_WEIGHT_PER_CALL as i64;
@@ -444,7 +451,16 @@ mod tests {
     #[test]
     fn every_spelling_of_a_name_is_one_kind() {
         for text in [r#"{"transfer":{}}"#, r#" { "\u0074ransfe\u0072" : {}}"#] {
-            assert_eq!(Call::Scheduled(text.into()).kind(), "transfer");
+            assert_eq!(Call::Scheduled(text.into()).name(), "transfer");
         }
+    }
+
+    #[test]
+    fn each_schedule_is_a_kind() {
+        let kind = |schedule: &str, account: &str| {
+            Call::Scheduled(format!(r#"{{"due":{{"schedule":"{schedule}","account":"{account}"}}}}"#)).kind()
+        };
+        assert_eq!(kind("expiry", "a1"), kind("expiry", "a2"));
+        assert_ne!(kind("expiry", "a1"), kind("interest", "a1"));
     }
 }

@@ -54,7 +54,7 @@ impl Shadows {
         if has_time && self.retried.is_none() {
             self.retried = self.aside.pop_front_if(|it| it.needs.is_empty());
         }
-        let is_awaited = self.awaits_count();
+        let is_awaited = self.awaits_count().is_some();
         let retried = self.retried.iter_mut().filter(|_| has_time || is_awaited);
         let mut open = Vec::from_iter(self.running.iter_mut().chain(retried).filter(|it| !it.is_done()));
         if let Some(count) = self.count.as_mut().filter(|it| it.is_complete()) {
@@ -72,12 +72,14 @@ impl Shadows {
         if let Some(done) = self.retried.take_if(|it| it.is_done()) {
             self.put_aside(candidate, done);
         }
-        log.awaits_count = self.awaits_count();
+        // After a restart, that block has yet to be taken again.
+        let untaken = log.awaits_count.filter(|height| log.shadowed < Some(*height));
+        log.awaits_count = self.awaits_count().or(untaken);
         Ok(())
     }
 
-    fn awaits_count(&self) -> bool {
-        self.aside.iter().chain(&self.retried).any(|it| !it.needs.is_empty())
+    fn awaits_count(&self) -> Option<Height> {
+        self.aside.iter().chain(&self.retried).filter(|it| !it.needs.is_empty()).map(Shadow::height).min()
     }
 
     fn put_aside(&mut self, candidate: &Candidate, mut done: Shadow) {
