@@ -10,7 +10,7 @@ from harness import RUNTIMES, attempt, stepwise
 
 FAILED = 3
 
-SOUND = ["depot-2", "depot-2-counts", "depot-2-reads", "depot-3"]
+SOUND = ["depot-2", "depot-2-counts", "depot-2-reads", "depot-2-relisted", "depot-3"]
 
 # What the report must name. `migrate` sees these, and so does `rehearse`.
 IN_RECORDS = {
@@ -36,6 +36,7 @@ IN_RULES = {
     "depot-2-refusal": "calls that end differently",
     "depot-2-waits": "`header.limit` is Some(500000)",
     "depot-2-due": "`header.limit` is Some(1000000)",
+    "depot-2-early": "in the schedule `expiry` it was due at",
 }
 
 

@@ -115,6 +115,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [new-register-read-as-empty.md](checks/new-register-read-as-empty.md) | `migrate` read a new register as empty |
 | [new-registers-never-compared.md](checks/new-registers-never-compared.md) | Nothing compared a call or a query that reads a new register |
 | [random-load-trips-the-drill.md](checks/random-load-trips-the-drill.md) | A drill's test failed when its random load found the planted bug |
+| [rebuilt-schedule.md](checks/rebuilt-schedule.md) | A schedule that was built anew passed when wrong, and failed when sound |
 | [rehearsal-waited-for-a-quorum.md](checks/rehearsal-waited-for-a-quorum.md) | A rehearsal on a chain's snapshot swept at a fraction of the pace |
 | [rehearse-counts-non-members.md](checks/rehearse-counts-non-members.md) | `rehearse` failed a right module if an account's owner was no member |
 | [rehearse-fails-after-key-rotation.md](checks/rehearse-fails-after-key-rotation.md) | `rehearse` failed after a member had rotated its key |
@@ -131,6 +132,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [scheduled-calls-not-compared.md](checks/scheduled-calls-not-compared.md) | A rehearsal ran scheduled calls, and compared none |
 | [scratch-page-made-for-each-call.md](checks/scratch-page-made-for-each-call.md) | `verify` made a page again for each scheduled call |
 | [seeds-that-did-not-replay.md](checks/seeds-that-did-not-replay.md) | A seed could take one of several courses |
+| [shadow-run-left-kinds-out.md](checks/shadow-run-left-kinds-out.md) | The shadow run could leave out a whole kind of call |
 | [shadow-run-skipped-blocks.md](checks/shadow-run-skipped-blocks.md) | Validators skipped most blocks of the shadow run, and a wrong rule went live with "Go" (L52) |
 | [soak-ends-early.md](checks/soak-ends-early.md) | `chaos --soak` passed a migration far shorter than asked |
 | [status-passes-gutted-archive.md](checks/status-passes-gutted-archive.md) | `snapshot status` passed an archive that had lost its blocks |

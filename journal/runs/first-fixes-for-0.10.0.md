@@ -6,7 +6,7 @@ These are the fixes to 0.9.0's crashes, losses, wrong answers and leaks, and to 
 
 [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the bugs. These matter most:
 
-- **New with these fixes.** On a chain with over 256 long lives from before protocol 6, [ordinary payments outside envelopes get 503](../bugs/privacy/older-payment-ran-again.md#what-it-shuts-out). A sound schedule with a new key [fails its rehearsal](../bugs/checks/verdicts-after-the-first-fixes.md#open).
+- **New with these fixes.** On a chain with over 256 long lives from before protocol 6, [ordinary payments outside envelopes get 503](../bugs/privacy/older-payment-ran-again.md#what-it-shuts-out). A sound schedule with a new key [fails its rehearsal](../bugs/checks/rebuilt-schedule.md).
 - **Wrong rules that pass.** A rebuilt schedule can list new records at a wrong time. A rule that nothing calls passes. A busy validator samples common kinds, and the verdict is then only a caution.
 - **Paying twice.** A retry over HTTP that drops its id; under protocol 6, a leap of the clock or a lying leader; a bank's own copy among over 256 old starts.
 - **Disks.** One control [halted once with 30 MiB over the figure](../bugs/storage/used-ledger-fills-ready-disks.md#what-remains), which is not traced.

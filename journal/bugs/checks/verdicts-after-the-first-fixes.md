@@ -9,11 +9,4 @@ A model tested the trial and the rehearsal from outside, after their first fixes
 | `later-record-hides-wrong-scheduled-call` | A wrong scheduled call passed if another record was due later | 256 calls ran at the time of the last | Calls run together only if they are due in one block |
 | `short-recording-passes-over-capacity` | Traffic that did not fit passed, if its recording ended early | The check weighed repeats, which fail at once | It then goes by the calls that had run |
 
-## Open
-
-| Script | What happens | Cause |
-|---|---|---|
-| `rebuilt-schedule-wrong-time-goes-live` | A schedule that is built anew lists new records at a wrong time, and every check passes | Times are compared once, for the records of the snapshot. The trial, the shadow run and `verify` compare bodies and not cells |
-| `sound-rebuilt-schedule-fails-rehearsal` | A sound schedule with a longer key fails, if records are due at one time | The comparison pairs cells by their order |
-
-One rule would fix both: wherever a record is compared with its conversion, compare its time in each schedule that both modules name.
+Two more finds concern [a schedule that is built anew](rebuilt-schedule.md).

@@ -17,6 +17,11 @@ pub const BY_OWNER: Register = Register::index(1, "by_owner", 32);
 /// Pledges by their end.
 pub const EXPIRY: Register = Register::index(2, "expiry", 8).of_entries().due();
 
+/// The same schedule with a longer key, which ends with the shares.
+const RELISTED: Register = Register::index(4, "expiry", 24).of_entries().due();
+
+const RELISTS: bool = cfg!(any(feature = "depot-2-early", feature = "depot-2-relisted"));
+
 /// The number of each custodian's accounts.
 pub const ACCOUNTS: Register = Register::sum(3, "accounts", 32);
 
@@ -26,6 +31,14 @@ const HAS_SUM: bool = cfg!(any(
     feature = "depot-2-reads",
     feature = "depot-2-waits"
 ));
+
+const SECOND_REGISTERS: &[Register] = if HAS_SUM {
+    &[BY_OWNER, EXPIRY, ACCOUNTS]
+} else if RELISTS {
+    &[BY_OWNER, RELISTED]
+} else {
+    &[BY_OWNER, EXPIRY]
+};
 
 /// Pledged shares.
 #[derive(BorshSerialize, BorshDeserialize, Stored)]
@@ -101,7 +114,10 @@ macro_rules! layout {
                 }
 
                 fn entry_cells(_key: &[u8], pledge: &Pledge, cells: &mut Cells) {
-                    if let Some(time) = pledge.until_ms.filter(|_| $version < 3) {
+                    let Some(time) = pledge.until_ms.filter(|_| $version < 3) else { return };
+                    if RELISTS && $version == 2 {
+                        cells.list(RELISTED, longer_key(time, pledge));
+                    } else {
                         cells.list(EXPIRY, time.to_be_bytes());
                     }
                 }
@@ -111,9 +127,16 @@ macro_rules! layout {
 }
 
 layout!(first, 1, &[BY_OWNER, EXPIRY]);
-layout!(second, 2, if HAS_SUM { &[BY_OWNER, EXPIRY, ACCOUNTS] } else { &[BY_OWNER, EXPIRY] }, blocked: bool);
+layout!(second, 2, SECOND_REGISTERS, blocked: bool);
 // A fold cannot carry a register that entries feed.
 layout!(third, 3, &[BY_OWNER], blocked: bool, pledges: u64);
+
+/// A pledge's key in [`RELISTED`]. Of those that end at one time, the largest comes first.
+fn longer_key(time: u64, pledge: &Pledge) -> Vec<u8> {
+    let is_early = cfg!(feature = "depot-2-early") && pledge.note.as_deref() == Some("repo");
+    let time = if is_early { time / 1000 } else { time };
+    [&time.to_be_bytes()[..], &(!pledge.units.0).to_be_bytes()].concat()
+}
 
 /// The third layout keeps the newest pledge first.
 fn in_order(number: u64) -> u64 {

@@ -4,6 +4,7 @@
 //! to WebAssembly.
 
 mod section;
+mod timetable;
 mod wasm;
 mod way_back;
 
@@ -13,6 +14,7 @@ pub use stepwise_schema::{
     UNCHECKED, Upgrade, Value, accepts, accepts_in_call, changed_outcome, gained_fields, given_fields,
     includes, is_same_error, is_trap,
 };
+pub use timetable::Timetable;
 pub use way_back::{UNCHECKED_RETURN, unchecked_return};
 
 use stepwise_schema::Subject;

@@ -7,7 +7,8 @@ use stepwise_engine::{
     registers::Recount,
 };
 use stepwise_inspect::{
-    Item as Record, Problem, UNCHECKED, UNCHECKED_RETURN, Upgrade, accepts, describe, unchecked_return,
+    Item as Record, Problem, Timetable, UNCHECKED, UNCHECKED_RETURN, Upgrade, accepts, describe,
+    unchecked_return,
 };
 use stepwise_state::{Batch, Range};
 use stepwise_types::{Hash, account_in_words, api::TrialFinding, governance::Mode, reason::in_words};
@@ -41,6 +42,8 @@ pub struct Candidate {
     pub conversion: Option<Conversion>,
     /// What the author has declared. Absent if either module has no schema.
     pub upgrade: Option<Upgrade>,
+    /// Present if the new layout builds a schedule anew.
+    pub timetable: Option<Timetable>,
     /// Present for a return, which has no declarations of its own.
     pub undone: Option<Undone>,
     /// Whether it brings back rules that the chain has run on this layout.
@@ -67,6 +70,7 @@ impl Candidate {
             new: code(enacted)?,
             conversion: enacted.conversion()?,
             upgrade,
+            timetable: Timetable::between(state, enacted)?,
             undone,
             is_rollback: state.system().layout == enacted.system().layout
                 && state.is_past_code(&enacted.system().code_hash)?,
@@ -129,11 +133,16 @@ impl Candidate {
         [old, new]: [&[Stored]; 2],
         extent: Extent,
     ) -> Result<Vec<Problem>, Fault> {
-        Ok(self.differences(account, [&records(old)?, &records(new)?], extent))
+        self.differences(account, [&records(old)?, &records(new)?], extent)
     }
 
-    fn differences(&self, account: &str, [old, new]: [&[Record]; 2], extent: Extent) -> Vec<Problem> {
-        let mut found = Vec::new();
+    fn differences(
+        &self,
+        account: &str,
+        [old, new]: [&[Record]; 2],
+        extent: Extent,
+    ) -> Result<Vec<Problem>, Fault> {
+        let mut found = self.moved(account, [old, new])?;
         if let Some(upgrade) = self.upgrade.as_ref().filter(|_| self.conversion.is_some()) {
             let report = &mut |problem: Problem| {
                 found.extend(Some(problem).filter(|it| !accepts(upgrade.accepted(), &it.kind)));
@@ -143,7 +152,17 @@ impl Candidate {
                 upgrade.check_added_fields(account, new, report);
             }
         }
-        found
+        Ok(found)
+    }
+
+    /// The records that a new schedule lists at another time, unless that is declared.
+    pub fn moved(&self, account: &str, sides: [&[Record]; 2]) -> Result<Vec<Problem>, Fault> {
+        let mut found = Vec::new();
+        if let Some(timetable) = &self.timetable {
+            timetable.compare(account, sides.map(Into::into), &mut |problem| found.push(problem))?;
+            found.retain(|problem| !accepts(self.accepted(), &problem.kind));
+        }
+        Ok(found)
     }
 
     /// Holds `new` against `old`, whoever has converted it, and gives the old accounts that it lacks in the new layout.
@@ -167,7 +186,7 @@ impl Candidate {
                 run.account(account).try_for_each(|item| item.map(|item| records.push(record(item))))?;
             }
             let id = header.account()?.0;
-            let problems = self.differences(id, [&sides[0], &sides[1]], Extent::Account);
+            let problems = self.differences(id, [&sides[0], &sides[1]], Extent::Account)?;
             findings.extend(problems.into_iter().map(|it| self.finding_in(id, it)));
         }
         Ok(unchecked)

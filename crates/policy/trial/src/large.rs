@@ -98,7 +98,12 @@ impl Large {
             return self.check_invariants(candidate, id, new, is_last, problems).map(|()| is_last);
         }
         *problems = match candidate.upgrade.as_ref().filter(|_| candidate.folds()) {
-            Some(upgrade) => self.folded.compare(upgrade, (&self.tree, id), [&old, &new])?,
+            Some(upgrade) => {
+                // A fold gives the header last.
+                let passed = &old[usize::from(!is_last)..];
+                let moved = candidate.moved(id, [&records(passed)?, &records(&new)?])?;
+                [self.folded.compare(upgrade, (&self.tree, id), [&old, &new])?, moved].concat()
+            }
             None => candidate.undeclared(id, [unseen, &new], Extent::Items)?,
         };
         self.new_header = self.new_header.take().or(new.into_iter().find(|(key, _)| *key == old[0].0));

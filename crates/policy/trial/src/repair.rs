@@ -5,6 +5,7 @@ use crate::{
     large,
 };
 use stepwise_engine::{Conversion, Fault, Parked, State, item::account_key};
+use stepwise_inspect::Timetable;
 use stepwise_state::Range;
 use stepwise_types::governance::{Mode, Readiness};
 
@@ -24,7 +25,8 @@ pub fn objection_to_repair(state: &State) -> Result<Option<String>, Fault> {
     let candidate = Candidate::of(state)?;
     let alone = Conversion::new(state.compiled(&migration.old_code)?, candidate.new.runtime.clone());
     let conversion = candidate.conversion.as_ref().map(|it| alone.counted_by(it.old_definers().to_vec()));
-    let candidate = Candidate { upgrade, conversion, ..candidate };
+    let timetable = Timetable::of_parked(&state.as_if_enacted())?;
+    let candidate = Candidate { upgrade, conversion, timetable, ..candidate };
     let mut worker = candidate.worker()?;
     for parked in state.parked() {
         let Parked { account, entry, .. } = parked?;

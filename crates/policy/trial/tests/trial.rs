@@ -644,11 +644,7 @@ fn after_a_late_block() -> (Chain, Trial) {
     assert_eq!(chain.block(0, &calls).len(), 300);
     let (block, _, parent) = chain.history.last().unwrap();
     trial.shadow(parent, block.clone(), &Default::default());
-    chain.idle_until(chain.state.height() + 3);
-    trial.keep_up_with(&chain.state);
-    while trial.coverage().blocks == 0 {
-        trial.shadow_some().unwrap();
-    }
+    compared_in_a_hurry(&mut trial, &mut chain);
     (chain, trial)
 }
 
@@ -672,6 +668,52 @@ fn a_late_block_has_its_rare_calls_compared_at_once_and_the_rest_in_idle_time() 
     finish(&mut trial);
     assert!(trial.coverage().has_every_call() && trial.log().objection().is_some());
     assert_eq!((trial.coverage().calls, trial.coverage().skipped_calls), (300, 0));
+}
+
+/// Repeats a block that has waited long, and gives the calls that it has compared at once.
+fn compared_in_a_hurry(trial: &mut Trial, chain: &mut Chain) -> u64 {
+    chain.idle_until(chain.state.height() + 3);
+    trial.keep_up_with(&chain.state);
+    while trial.coverage().blocks == 0 {
+        trial.shadow_some().unwrap();
+    }
+    trial.coverage().calls
+}
+
+#[test]
+fn a_late_block_has_a_sample_of_each_of_two_kinds_that_alternate() {
+    let mut chain = Chain::new(&[("a0".to_owned(), 5_000_000, vec![]), ("a1".to_owned(), 0, vec![])]);
+    assert_eq!(chain.decide(Action::BlockWeight(400_000_000)), None);
+    let mut trial = begin(&mut chain, "faulty/marrow-v2-mint");
+    convert_all(&mut trial, &chain);
+    let calls = Vec::from_iter((0..300).flat_map(|at| [place_hold("a0", at, 1), transfer("a0", "a1", 4242)]));
+    assert_eq!(chain.block(0, &calls).len(), 600);
+    let (block, _, parent) = chain.history.last().unwrap();
+    trial.shadow(parent, block.clone(), &Default::default());
+    assert_eq!(compared_in_a_hurry(&mut trial, &mut chain), 300);
+    assert!(trial.log().objection().is_some());
+}
+
+#[test]
+fn a_restart_forgets_no_block_that_waits_for_a_count() {
+    let mut chain = Chain::of_code(&code("faulty/depot"));
+    let open = |at: usize| json!({"enrol": {"account": format!("a{at}"), "country": "DE"}});
+    chain.block(0, &Vec::from_iter((0..21).map(open)));
+    let mut trial = authorize_code(&mut chain, code("faulty/depot-2-waits"), 2);
+    convert_all(&mut trial, &chain);
+    chain.block(0, &[json!({"set_limit": {"account": "a1", "limit": "5"}})]);
+    let (block, _, parent) = chain.history.last().unwrap();
+    trial.shadow(parent, block.clone(), &Default::default());
+    trial.shadow_some().unwrap();
+    assert_eq!(notice::report(&chain.state, trial.log(), false), Report::Nothing);
+
+    let mut trial = Trial::resume(&chain.state, Log::decode(&trial.log().encode()).unwrap()).unwrap();
+    trial.shadow_some().unwrap();
+    assert_eq!(notice::report(&chain.state, trial.log(), false), Report::Nothing);
+    assert_eq!(trial.log().shadowed, Some(parent.height()));
+    trial.shadow(&chain.state, block.clone(), &Default::default());
+    finish(&mut trial);
+    assert_eq!((kinds(&trial), trial.log().awaits_count), (vec!["header.limit-diverges"], None));
 }
 
 #[test]
@@ -722,6 +764,29 @@ fn a_call_that_reads_a_new_register_is_compared_with_its_count_at_that_call() {
         blocks.iter().for_each(|calls| shadow(&mut trial, &mut chain, calls));
         assert_eq!(kinds(&trial), ["header.limit-diverges"]);
         assert!(trial.log().objection().is_some());
+    }
+}
+
+#[test]
+fn a_schedule_that_is_built_anew_keeps_the_times_of_stored_and_of_written_records() {
+    let pledge = |id: usize, note: &str| json!({"pledge": {"account": "a0", "pledge": id.to_string(), "units": "0", "for_ms": 86_400_000, "note": note}});
+    for (name, expected) in [("depot-2-relisted", None), ("depot-2-early", Some("schedule.expiry"))] {
+        for (others, is_stored) in [(0, false), (0, true), (1100, true)] {
+            let mut chain = Chain::of_code(&code("faulty/depot"));
+            chain.block(0, &[json!({"enrol": {"account": "a0", "country": "DE"}})]);
+            let stored =
+                (0..others).map(|id| pledge(id, "loan")).chain(is_stored.then(|| pledge(others, "repo")));
+            for calls in Vec::from_iter(stored).chunks(50) {
+                assert_eq!(chain.block(0, calls).len(), calls.len());
+            }
+            let mut trial = authorize_code(&mut chain, code(&format!("faulty/{name}")), 2);
+            convert_all(&mut trial, &chain);
+            if !is_stored {
+                shadow(&mut trial, &mut chain, &[pledge(0, "repo")]);
+            }
+            assert_eq!(kinds(&trial), Vec::from_iter(expected), "{name} among {others}");
+            assert_eq!(trial.log().objection().is_some(), expected.is_some());
+        }
     }
 }
 

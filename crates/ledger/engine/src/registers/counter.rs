@@ -57,6 +57,11 @@ impl Counter {
         self.visit(known, keyed.0, |cell| push(cell, keyed, sign(cell.register), out))
     }
 
+    /// Shows `visit` a record's cells. One that cannot be counted has none.
+    pub fn visit_cells(&mut self, record: Record<'_>, visit: impl FnMut(Cell<'_>)) -> Result<(), Fault> {
+        self.visit(usize::MAX, record, visit).map(drop)
+    }
+
     /// Adds the cells of many stored items by the `sign` of their register. One that cannot be counted has none.
     pub(crate) fn count_run(
         &mut self,

@@ -38,7 +38,7 @@ impl Comparison<'_> {
             let cursors = sides.map(|side| side.cursor(Default::default()));
             let items = [cursors[0].items()?, cursors[1].items()?];
             if !is_mixed
-                && found.compare_fields(pair.terms, &stored.name, items, [was.is_parked, is.is_parked])
+                && found.compare_fields(pair.terms, &stored.name, items, [was.is_parked, is.is_parked])?
             {
                 found.records += 1 + sides[0].entries as u64;
             }

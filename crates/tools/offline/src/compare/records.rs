@@ -28,7 +28,7 @@ use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 use stepwise_engine::{State, item::SETTINGS};
-use stepwise_inspect::{Item, Items, ROWS};
+use stepwise_inspect::{Item, Items, Problem, ROWS, Timetable};
 use stepwise_state::{Batch, Range};
 use stepwise_vm::Block;
 
@@ -230,7 +230,7 @@ impl Comparison<'_> {
             if let Some(answers) = answers {
                 let (account, items) = (shown.name(index), [0, 1].map(|side| shown.items(index, side)));
                 self.checked += answers;
-                if self.compare_fields(pair.terms, account, items.map(Items::from), [false; 2]) {
+                if self.compare_fields(pair.terms, account, items.map(Items::from), [false; 2])? {
                     self.records += items[0].len() as u64;
                 }
                 self.check_invariants(pair.terms.new.as_ref(), account, items[1].into(), "");
@@ -277,28 +277,43 @@ impl Comparison<'_> {
     fn same_fields(&mut self, terms: &Terms, [was, is]: &[Side; 2]) -> Result<(), Error> {
         let (was, is) = (&was.opened, &is.opened);
         let items = [&was.items()?, &is.items()?];
-        if self.compare_fields(terms, is.account, items.map(Items::from), [was.is_parked, is.is_parked]) {
+        if self.compare_fields(terms, is.account, items.map(Items::from), [was.is_parked, is.is_parked])? {
             self.records += was.unit.len() as u64;
         }
         Ok(())
     }
 
-    /// Says whether the fields could be compared.
+    /// Compares the times at which an account's old records and their conversions are due.
+    pub(super) fn same_times(
+        &mut self,
+        timetable: Option<&Timetable>,
+        account: &str,
+        sides: [Items; 2],
+    ) -> Result<(), Error> {
+        let Some(timetable) = timetable else { return Ok(()) };
+        Ok(timetable.compare(account, sides, &mut |problem| self.note_in_record(account, problem))?)
+    }
+
+    fn note_in_record(&mut self, account: &str, problem: Problem) {
+        if !self.count_in(account, &problem.kind) {
+            self.fields.push(finding(account, problem, ""));
+        }
+    }
+
+    /// Compares the fields and the times. Says whether the fields could be compared.
     pub(super) fn compare_fields(
         &mut self,
         terms: &Terms,
         account: &str,
         [was, is]: [Items; 2],
         [was_parked, is_parked]: [bool; 2],
-    ) -> bool {
+    ) -> Result<bool, Error> {
+        let timetable = if was_parked { &terms.repair_timetable } else { &terms.timetable };
+        self.same_times(timetable.as_ref().filter(|_| !is_parked), account, [was, is])?;
         let upgrade = if was_parked { &terms.repair } else { &terms.upgrade };
-        let Some(upgrade) = upgrade.as_ref().filter(|_| !is_parked) else { return false };
-        upgrade.compare(account, was, is, &mut |problem| {
-            if !self.count_in(account, &problem.kind) {
-                self.fields.push(finding(account, problem, ""));
-            }
-        });
-        true
+        let Some(upgrade) = upgrade.as_ref().filter(|_| !is_parked) else { return Ok(false) };
+        upgrade.compare(account, was, is, &mut |problem| self.note_in_record(account, problem));
+        Ok(true)
     }
 
     /// Compares a unit's rows, and the answers to the queries for each row of either side. `asked` has the queries so

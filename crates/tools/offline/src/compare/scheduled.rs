@@ -26,33 +26,17 @@ fn by_block(due: &DueCalls, now_ms: u64, block_time_ms: u64) -> impl Iterator<It
 }
 
 impl Comparison<'_> {
-    /// The calls to compare, of each schedule. A schedule that is built anew must list its records at the old times.
+    /// The calls to compare, of each schedule.
     pub fn scheduled_calls(&mut self, [old, new]: &[State; 2]) -> Result<Vec<DueCalls>, Error> {
         let (mut all, successors) = (Vec::new(), new.schedules()?);
         for (schedule, size) in old.schedules()? {
             let name = schedule.name();
-            let Some((successor, new_size)) = successors.iter().find(|it| it.0.name() == name) else {
+            if successors.iter().all(|it| it.0.name() != name) {
                 continue;
-            };
-            let (taken, mut calls) = (size.min(MAX_CALLS), DueCalls::new());
-            let mut moved = (size != *new_size).then(|| format!("had {size} records, and has {new_size}"));
-            for earlier in (0..taken).map(|number| number * size / taken) {
-                let Some((time_ms, call)) = old.scheduled_call(schedule, earlier)? else { continue };
-                if moved.is_none() && !successor.continues(&schedule) {
-                    let is = new.scheduled_call(*successor, earlier)?;
-                    let is_same =
-                        is.is_some_and(|it| it.0 == time_ms && account_in(&it.1) == account_in(&call));
-                    moved = (!is_same)
-                        .then(|| format!("had {call} due at {time_ms}, and has another call or time"));
-                }
-                calls.push((time_ms, call));
             }
-            if let Some(reason) = moved.filter(|_| !self.count(format!("schedule.{name}"), 1)) {
-                self.outcomes.push(Finding {
-                    account: String::new(),
-                    item: format!("schedule `{name}`"),
-                    reason,
-                });
+            let (taken, mut calls) = (size.min(MAX_CALLS), DueCalls::new());
+            for earlier in (0..taken).map(|number| number * size / taken) {
+                calls.extend(old.scheduled_call(schedule, earlier)?);
             }
             let left = size - taken;
             self.left_out

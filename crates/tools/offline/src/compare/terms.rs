@@ -4,7 +4,7 @@ use super::{Direction, questions::Questions};
 use crate::Error;
 use std::collections::BTreeSet;
 use stepwise_engine::{DUE_KIND, State};
-use stepwise_inspect::{Description, Upgrade};
+use stepwise_inspect::{Description, Timetable, Upgrade};
 use stepwise_types::Hash;
 
 /// The module with this hash.
@@ -46,6 +46,10 @@ pub struct Terms {
     pub upgrade: Option<Upgrade>,
     /// The same for records that the old state has parked.
     pub repair: Option<Upgrade>,
+    /// The schedules that the new layout builds anew.
+    pub timetable: Option<Timetable>,
+    /// The same for records that the old state has parked.
+    pub repair_timetable: Option<Timetable>,
     /// The old code's queries.
     pub questions: Questions,
     /// The names of the calls that its members and operators can make.
@@ -82,6 +86,8 @@ impl Terms {
             new: is,
             upgrade,
             repair,
+            timetable: Timetable::between(old, new)?,
+            repair_timetable: Timetable::of_parked(new)?,
         })
     }
 }

@@ -27,6 +27,7 @@ use std::{
     convert::identity,
 };
 use stepwise_engine::{State, Traced, item::account_key};
+use stepwise_inspect::Item;
 
 /// The accounts that one thread compares at a time.
 const ACCOUNTS_TOGETHER: usize = 256;
@@ -101,6 +102,9 @@ impl Comparison<'_> {
                 let lists =
                     rules.terms.questions.lists && !name.is_empty() && keys.iter().any(Option::is_some);
                 found.same_answers_after_calls(name, sides, &requests, lists)?;
+                if let Some(later) = &later {
+                    found.same_times_after_calls(rules, old, later, keys)?;
+                }
                 found.same_either_way(rules, (name, old), [later, first], &requests)?;
             }
             Ok(found)
@@ -110,6 +114,26 @@ impl Comparison<'_> {
             .map(compare)
             .collect::<Result<Vec<_>, Error>>();
         found.map(|found| found.into_iter().for_each(|found| self.merge(found)))
+    }
+
+    /// Compares the times of the records that calls have written in `old` with those of their conversions.
+    fn same_times_after_calls(
+        &mut self,
+        rules: Rules,
+        old: &State,
+        converted: &Opened,
+        keys: &BTreeSet<Option<Vec<u8>>>,
+    ) -> Result<(), Error> {
+        if rules.terms.timetable.is_none() || converted.is_parked {
+            return Ok(());
+        }
+        let (unit, mut was) = (excerpt(old.tree(), converted.account, keys)?, Vec::new());
+        for item in unit.iter().flat_map(Unit::items) {
+            was.push(item.map(|item| Item { key: item.entry, body: item.body })?);
+        }
+        let mut is = converted.items()?;
+        is.retain(|item| item.key.is_none_or(|key| keys.contains(&Some(key.to_vec()))));
+        self.same_times(rules.terms.timetable.as_ref(), converted.account, [(&was).into(), (&is).into()])
     }
 
     fn same_answers_after_calls(

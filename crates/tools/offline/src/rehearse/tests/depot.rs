@@ -112,6 +112,39 @@ fn a_scheduled_call_is_compared_however_late_it_is_due() {
     }
 }
 
+/// Pledges of ever more shares, which all end at one time. Those of `a1` make it a large account.
+fn pledges(count: usize, note: &str) -> impl Iterator<Item = Value> {
+    (0..count).map(move |at| {
+        let (account, units) = if at < 10 { (format!("a{at}"), at + 1) } else { ("a1".to_owned(), 0) };
+        json!({"account": account, "pledge": at.to_string(), "units": units.to_string(), "until_ms": 1u64 << 50, "note": note})
+    })
+}
+
+#[test]
+fn a_schedule_that_is_built_anew_may_order_the_records_of_one_time_otherwise() {
+    let report = rehearsed(&depository("depot", pledges(10, "repo")), "depot-2-relisted");
+    assert!(report.passed && report.changes.is_empty(), "{report}");
+}
+
+#[test]
+fn a_new_schedule_must_list_the_records_that_calls_write_at_their_old_times() {
+    let report = rehearsed(&depository("depot", []), "depot-2-early");
+    assert!(!report.passed && unaccepted(&report.changes).contains(&"schedule.expiry"), "{report}");
+}
+
+#[test]
+fn a_migration_compares_the_times_in_a_new_schedule_in_accounts_of_any_size() {
+    let (long, wrong) = (
+        "x".repeat(400),
+        json!({"account": "a1", "pledge": "9999", "units": "1", "until_ms": 5000, "note": "repo"}),
+    );
+    for count in [10, 6000] {
+        let ledger = depository("depot", pledges(count, &long).chain([wrong.clone()]));
+        assert_eq!(migrated_kinds(&ledger, "depot-2-early"), ["schedule.expiry"]);
+        assert_eq!(migrated_kinds(&ledger, "depot-2-relisted"), [""; 0]);
+    }
+}
+
 #[test]
 fn a_fold_that_reorders_a_large_account_passes() {
     let pledge = |at: usize| json!({"account": "a7", "pledge": at.to_string(), "units": "1", "note": format!("{at:0400}")});

@@ -42,6 +42,20 @@ async fn sound_upgrades_pass() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_schedule_that_is_built_anew_must_keep_its_times() {
+    for (new, is_sound) in [("depot-2-relisted", true), ("depot-2-early", false)] {
+        let pledge =
+            json!({"account": "a0", "pledge": "1", "units": "1", "until_ms": 1u64 << 60, "note": "repo"});
+        let mut chain = Chain::quiet_on(Ledger::of_rows("depot", &[depot_account("a0", "DE"), pledge]));
+        chain.authorize(&faulty_module(new));
+        chain.sweep();
+        let audit = audit_from_genesis(&chain).await;
+        let is_named = audit.to_string().contains("schedule.expiry");
+        assert_eq!((audit.passed, is_named), (is_sound, !is_sound), "{new}: {audit}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn each_wrong_conversion_that_a_chain_completes_fails() {
     let mut passed = Vec::new();
     for (old, mistakes) in [
