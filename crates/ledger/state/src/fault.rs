@@ -19,6 +19,11 @@ pub enum Fault {
     /// A file that was written ahead of its commit has been changed or removed. Earlier commits need not be harmed.
     #[error("{0} was changed after it was staged")]
     Unstaged(String),
+    /// A write set has disagreed with a comparison of the trees, which is a bug. Only staged work rests on those.
+    #[error(
+        "a block's write set differs from what it changed, which is a bug. All staged work was dropped, and is staged again without write sets"
+    )]
+    Miswritten,
     /// The caller broke a stated rule. Nothing was changed.
     #[error("{0}")]
     Misuse(String),

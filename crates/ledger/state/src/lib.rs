@@ -54,6 +54,7 @@ pub use store::{
     space::TOLERATED_PERCENT,
     spool::{Beside, Spool},
     warming::{Need, NeededFile},
+    write_log::WRITE_LOG_BYTES,
 };
 pub use sync::{Chunk, ChunkId, Held, ImportError, Importer, MAX_CHUNK_BYTES, Marks, Unpacked};
 pub use tree::Tree;

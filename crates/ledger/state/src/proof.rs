@@ -116,7 +116,8 @@ impl Exhibits {
         for (top, root) in tops.iter_mut().zip(roots).filter(|(_, root)| *root != empty_root()) {
             *top = Some(self.link(self.show(&root)?.summary().ok_or(Fault::Unproven)?));
         }
-        Ok(Tree { tops, has_tiles: false, cursors: Default::default(), origin: Arc::default() })
+        let (cursors, origin, trail) = Default::default();
+        Ok(Tree { tops, has_tiles: false, cursors, origin, trail })
     }
 
     fn link(self: &Arc<Self>, summary: Summary) -> Link {

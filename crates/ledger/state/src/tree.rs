@@ -16,6 +16,7 @@ use crate::{
         link::Link,
         tidy::Cursor,
         walk::{Items, Walk},
+        writes::Trail,
     },
 };
 
@@ -34,6 +35,7 @@ pub struct Tree {
     pub(crate) cursors: [Cursor; 2],
     /// What the store's latest commit asks of the cleaner. It also tells whose tree this is.
     pub(crate) origin: Arc<RwLock<[Cleaning; 2]>>,
+    pub(crate) trail: Trail,
 }
 
 impl Tree {
@@ -200,18 +202,24 @@ impl Tree {
         let mut fork = self.clone();
         fork.tops[range as usize].clone_from(other.top(range));
         fork.has_tiles = if range == Range::Headers { other.has_tiles } else { self.has_tiles };
+        fork.trail = self.trail.with_range_of(range, &other.trail);
         fork
     }
 
     /// The ledger of a committed tree, read past the store's cache and apart from all other forks. So its
     /// reader takes no lock that they need. `None` unless the tree is committed.
     pub fn detached(&self) -> Option<Self> {
-        let mut tree = self.cleared(Range::System);
+        let mut tree = self.aside().cleared(Range::System);
         for top in tree.tops.iter_mut().flatten() {
             let stored = top.stored()?;
             *top = stored_top(top.summary.clone(), stored.address.location, stored.files.uncached());
         }
         Some(tree)
+    }
+
+    /// The same tree for work that no block builds on, which needs no write sets.
+    pub(crate) fn aside(&self) -> Self {
+        Self { trail: self.trail.aside(), ..self.clone() }
     }
 
     /// For bulk work in one range.

@@ -118,6 +118,7 @@ impl Store {
         self.shared.spooled.watch_unused(&manifest);
         let spooled_bytes = waiting.iter().map(|(_, segment)| u64::from(segment.usage.size)).sum();
         self.note_commit(manifest.clone(), unused);
+        tree.trail.commit();
         let previous = std::mem::replace(
             &mut *self.shared.latest.write(),
             super::Commit { tree: tree.clone(), manifest, files, spooled_bytes },

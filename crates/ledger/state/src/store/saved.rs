@@ -286,7 +286,7 @@ impl Store {
 impl Tops {
     /// The tree, in the store of `any` other.
     fn open(&self, files: &Arc<Files>, any: &Tree) -> Tree {
-        Tree { tops: stored_tops(self.tops.clone(), files), has_tiles: self.has_tiles, ..any.clone() }
+        Tree { tops: stored_tops(self.tops.clone(), files), has_tiles: self.has_tiles, ..any.aside() }
     }
 }
 

@@ -22,6 +22,7 @@ use crate::{
         apply::Edit,
         desk::Desk,
         link::{Heat, Link, Node, Place, Slot, Stored},
+        writes::Notes,
     },
 };
 
@@ -33,14 +34,16 @@ impl Trie {
         edits: &[Edit],
         indexes: &[usize],
         results: &mut [Option<Link>],
+        notes: &Notes,
         desk: &mut Desk,
     ) -> Result<()> {
         let edits = indexes.iter().map(|at| &edits[*at]);
         edits.clone().filter_map(|edit| edit.changes[0].1).for_each(prefetch);
         let wanted = Vec::from_iter(edits.clone().map(|edit| Wanted::new(&edit.link, edit.changes[0].0)));
-        let mut tiles = self.take(&wanted, desk)?;
+        let (mut tiles, mut noter) = (self.take(&wanted, desk)?, notes.noter());
         for (((edit, it), place), &index) in edits.zip(&wanted).zip(&mut tiles).zip(indexes) {
             let (link, tile) = (&edit.link, place.as_mut().expect("it was waited for"));
+            noter.note(edit.changes, |key| page::find(tile.page_of(key), key));
             let stored = it.stored.as_deref().filter(|_| self.heat == Heat::Hot);
             // A tile that the sweep has just made stays beside its neighbours.
             let is_swept = it.stored.is_none() && link.slot().is_some_and(|slot| slot.heat == Heat::Cold);

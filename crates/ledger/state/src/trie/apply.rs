@@ -11,6 +11,7 @@ use super::{
     desk::Desk,
     link::{Heat, Link, Node, Place, Slot, Stored},
     revise::Revision,
+    writes::Notes,
 };
 use crate::{
     Range, Result, Tree,
@@ -76,8 +77,8 @@ impl Tree {
                 check_item(previous, key, value.unwrap_or_default())
             },
         )?;
-        let (range, mut pieces) = (trie.range, Vec::new());
-        trie.edit(self.top(range).as_slice(), changes, &mut pieces)?;
+        let (range, mut pieces, notes) = (trie.range, Vec::new(), self.notes(trie.range));
+        trie.edit(self.top(range).as_slice(), changes, &mut pieces, &notes)?;
         let is_busy = |top: &&Link| {
             range != Range::Headers
                 && trie.heat == Heat::Hot
@@ -89,20 +90,27 @@ impl Tree {
         {
             pages.fit(range, changes.iter().map(|(key, _)| *key), top.summary.totals.bytes);
         }
-        self.with_top(range, trie.join(&pieces)?)
+        Ok(self.with_writes(self.with_top(range, trie.join(&pieces)?)?, range, notes, changes.len()))
     }
 }
 
 impl Trie {
     /// Adds to `pieces` the result of `changes` on `links`. Together those two must be everything
     /// under some prefix, so that the new pieces cannot overlap others.
-    fn edit(self, links: &[Link], changes: &[ChangeRef], pieces: &mut Vec<Link>) -> Result<()> {
+    fn edit(
+        self,
+        links: &[Link],
+        changes: &[ChangeRef],
+        pieces: &mut Vec<Link>,
+        notes: &Notes,
+    ) -> Result<()> {
         let (Some((first, _)), Some((last, _))) = (changes.first(), changes.last()) else {
             pieces.extend_from_slice(links);
             return Ok(());
         };
         match links {
             [] => {
+                notes.noter().note(changes, |_| None);
                 let mut batch = Batch::default();
                 changes.iter().for_each(|(key, value)| value.iter().for_each(|value| batch.push(key, value)));
                 self.paginate(&batch, 0..batch.len(), pieces);
@@ -111,36 +119,44 @@ impl Trie {
                 if self.is_leaf(link) || [first, last].iter().all(|key| link.summary.prefix.covers(key)) =>
             {
                 let mut result = [None];
-                self.edit_all(&[Edit { link: link.clone(), changes }], &mut result)?;
+                self.edit_all(&[Edit { link: link.clone(), changes }], &mut result, notes)?;
                 pieces.extend(result.into_iter().flatten());
             }
-            _ => self.edit_halves(links, changes, pieces)?,
+            _ => self.edit_halves(links, changes, pieces, notes)?,
         }
         Ok(())
     }
 
     /// Fills in the result of each edit, which is `None` if no item is left. They go down and up together, a level at a time, so that their records are
     /// fetched and hashed side by side.
-    fn edit_all(self, edits: &[Edit], results: &mut [Option<Link>]) -> Result<()> {
+    fn edit_all(self, edits: &[Edit], results: &mut [Option<Link>], notes: &Notes) -> Result<()> {
         if edits.len() > 1 && edits.iter().map(|edit| edit.changes.len()).sum::<usize>() > self.group_keys() {
             let (edits, results) = (edits.split_at(edits.len() / 2), results.split_at_mut(edits.len() / 2));
-            let (left, right) =
-                rayon::join(|| self.edit_all(edits.0, results.0), || self.edit_all(edits.1, results.1));
+            let (left, right) = rayon::join(
+                || self.edit_all(edits.0, results.0, notes),
+                || self.edit_all(edits.1, results.1, notes),
+            );
             return left.and(right);
         }
         let (pages, branches): (Vec<_>, _) = (0..edits.len()).partition(|at| self.is_leaf(&edits[*at].link));
         if !pages.is_empty() {
             let edit = if self.range == Range::Headers { Self::edit_tiles } else { Self::edit_pages };
-            Desk::with(|desk| edit(self, edits, &pages, results, desk))?;
+            Desk::with(|desk| edit(self, edits, &pages, results, notes, desk))?;
         }
         if !branches.is_empty() {
-            self.edit_branches(edits, &branches, results)?;
+            self.edit_branches(edits, &branches, results, notes)?;
         }
         Ok(())
     }
 
     /// Nearly always a branch keeps its shape, and is only [revised](Trie::revise). [`Trie::join`] deals with all else.
-    fn edit_branches(self, edits: &[Edit], indexes: &[usize], results: &mut [Option<Link>]) -> Result<()> {
+    fn edit_branches(
+        self,
+        edits: &[Edit],
+        indexes: &[usize],
+        results: &mut [Option<Link>],
+        notes: &Notes,
+    ) -> Result<()> {
         let room = indexes.iter().map(|at| edits[*at].changes.len()).sum::<usize>().min(self.group_keys());
         let (mut below, mut positions) = (Vec::with_capacity(room), Vec::with_capacity(room));
         let mut opened = Vec::with_capacity(indexes.len());
@@ -168,12 +184,12 @@ impl Trie {
                 below.truncate(start);
                 positions.truncate(start);
                 let (children, mut pieces) = (branch.children().map(|child| child.link()), Vec::new());
-                self.edit(&Vec::from_iter(children), changes, &mut pieces)?;
+                self.edit(&Vec::from_iter(children), changes, &mut pieces, notes)?;
                 results[index] = self.join(&pieces)?;
             }
         }
         let mut edited = vec![None; below.len()];
-        self.edit_all(&below, &mut edited)?;
+        self.edit_all(&below, &mut edited, notes)?;
         let (mut revisions, mut places, mut loose) =
             (Vec::with_capacity(opened.len()), Vec::with_capacity(opened.len()), Vec::new());
         for Opened { index, branch, below } in opened {
@@ -202,7 +218,13 @@ impl Trie {
     }
 
     /// Splits links and changes at the first bit in which any of them differ, and edits each side.
-    fn edit_halves(self, links: &[Link], changes: &[ChangeRef], pieces: &mut Vec<Link>) -> Result<()> {
+    fn edit_halves(
+        self,
+        links: &[Link],
+        changes: &[ChangeRef],
+        pieces: &mut Vec<Link>,
+        notes: &Notes,
+    ) -> Result<()> {
         let lowest = links[0].summary.prefix.lowest().min(changes[0].0);
         let highest = links[links.len() - 1].summary.prefix.lowest().max(changes[changes.len() - 1].0);
         let position = first_difference(lowest, highest);
@@ -210,13 +232,13 @@ impl Trie {
             links.split_at(links.partition_point(|link| !bit_at(link.summary.prefix.lowest(), position)));
         let changes = changes.split_at(changes.partition_point(|(key, _)| !bit_at(key, position)));
         if changes.0.len().min(changes.1.len()) < PARALLEL_CHANGES {
-            self.edit(links.0, changes.0, pieces)?;
-            return self.edit(links.1, changes.1, pieces);
+            self.edit(links.0, changes.0, pieces, notes)?;
+            return self.edit(links.1, changes.1, pieces, notes);
         }
         let mut right_pieces = Vec::new();
         let (left, right) = rayon::join(
-            || self.edit(links.0, changes.0, pieces),
-            || self.edit(links.1, changes.1, &mut right_pieces),
+            || self.edit(links.0, changes.0, pieces, notes),
+            || self.edit(links.1, changes.1, &mut right_pieces, notes),
         );
         pieces.append(&mut right_pieces);
         left.and(right)
@@ -228,6 +250,7 @@ impl Trie {
         edits: &[Edit],
         indexes: &[usize],
         results: &mut [Option<Link>],
+        notes: &Notes,
         desk: &mut Desk,
     ) -> Result<()> {
         let Desk { fetched, made, patch, .. } = desk;
@@ -235,10 +258,11 @@ impl Trie {
         values.for_each(prefetch);
         fetched.fetch(self, &Vec::from_iter(indexes.iter().map(|at| &edits[*at].link)), true)?;
         made.clear();
-        let mut unhashed = Vec::with_capacity(indexes.len());
+        let (mut unhashed, mut noter) = (Vec::with_capacity(indexes.len()), notes.noter());
         for (at, &index) in indexes.iter().enumerate() {
             let (Edit { link, changes }, start) = (&edits[index], made.len());
             let page = fetched.page(at).expect("it was waited for");
+            noter.note(changes, |key| page::find(page, key));
             let stored = link.stored().zip(fetched.record(at)).filter(|_| self.heat == Heat::Hot);
             // A page that the sweep has just made stays beside its neighbours.
             let is_swept = stored.is_none() && link.slot().is_some_and(|slot| slot.heat == Heat::Cold);

@@ -37,7 +37,7 @@ impl Excerpt {
 impl Tree {
     /// What this fork holds in `spans`, less the subtrees that are on disk. The fork has not changed those.
     pub fn excerpt(&self, mut spans: [Spans; Range::ALL.len()]) -> Result<Excerpt> {
-        let mut tree = Self { tops: Default::default(), ..self.clone() };
+        let mut tree = Self { tops: Default::default(), ..self.aside() };
         for (range, spans) in Range::ALL.into_iter().zip(&mut spans) {
             let (trie, mut own, mut stored) = (self.trie(range), Vec::new(), Vec::new());
             for piece in trie.cut(self.top(range).as_slice(), spans, true)? {
@@ -72,7 +72,7 @@ impl Tree {
                 pieces.extend(trie.take_from(theirs, piece)?);
             }
             pieces.sort_by(|a, b| a.summary.prefix.cmp(&b.summary.prefix));
-            fork = fork.with_top(range, trie.join(&pieces)?)?;
+            fork = fork.with_unlisted(fork.with_top(range, trie.join(&pieces)?)?, range, || spans.clone());
         }
         Ok(fork)
     }

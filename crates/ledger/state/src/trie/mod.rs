@@ -28,6 +28,7 @@ pub mod splice;
 pub mod tidy;
 pub mod under;
 pub mod walk;
+pub mod writes;
 
 use std::ops::Range as Span;
 

@@ -64,6 +64,25 @@ impl Spans {
         self.covers(&Prefix::of_bytes(prefix)) == Some(true)
     }
 
+    /// Whether it has one of the keys from the first to the last.
+    pub(super) fn has_any_within(&self, [first, last]: [&[u8]; 2]) -> bool {
+        let passed = self.passed(first);
+        passed % 2 == 1 || self.edges.get(passed).is_some_and(|edge| &edge[..] <= last)
+    }
+
+    /// Whether it has a key of a set with few edges.
+    pub(super) fn meets(&self, few: &Self) -> bool {
+        few.edges.chunks(2).any(|span| {
+            let passed = self.passed(&span[0]);
+            passed % 2 == 1 || self.edges.get(passed).is_some_and(|edge| *edge < span[1])
+        })
+    }
+
+    /// The memory that its edges take.
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.edges.iter().map(|edge| size_of_val(edge) + edge.capacity()).sum()
+    }
+
     /// The keys that are in both.
     pub fn and(&self, other: &Self) -> Self {
         self.combine(other, |ours, theirs| ours && theirs)

@@ -29,7 +29,8 @@ impl Tree {
             return Ok(self.clone());
         }
         let graft = Graft { prefix: Prefix::of_bytes(prefix), subtree: None };
-        self.with_top(range, self.trie(range).splice(self.top(range).as_slice(), &[graft])?)
+        let fork = self.with_top(range, self.trie(range).splice(self.top(range).as_slice(), &[graft])?)?;
+        Ok(self.with_unlisted(fork, range, || Spans::under([prefix])))
     }
 }
 
@@ -150,7 +151,9 @@ impl Tree {
             let from = edge(start).filter(|_| share > 0).unwrap_or_default();
             trie.replace(&subtrees[start..end.min(subtrees.len())], (from, edge(end)), replacements)
         });
-        self.with_top(range, trie.join(&pieces.collect::<Result<Vec<_>>>()?.concat())?)
+        let fork = self.with_top(range, trie.join(&pieces.collect::<Result<Vec<_>>>()?.concat())?)?;
+        let [first, last] = [0, replacements.len() - 1].map(|at| &replacements[at].prefix[..]);
+        Ok(self.with_unlisted(fork, range, || Spans::between(first, Prefix::of_bytes(last).end().as_deref())))
     }
 
     /// A fork with these items too, whose keys must be sorted and distinct. It is fastest if no stored key lies among them.
@@ -175,7 +178,7 @@ impl Tree {
         let mut pieces = trie.cut(self.top(range).as_slice(), &keys, false)?;
         trie.cut_items(items, 0..items.len(), &keys, true, &mut pieces);
         pieces.sort_by(|a, b| a.summary.prefix.cmp(&b.summary.prefix));
-        self.with_top(range, trie.join(&pieces)?)
+        Ok(self.with_unlisted(self.with_top(range, trie.join(&pieces)?)?, range, || keys))
     }
 }
 

@@ -16,3 +16,4 @@ mod spool;
 mod tiles;
 mod tiling;
 mod warming;
+mod writes;

@@ -7,7 +7,7 @@ use stepwise_state::{Difference, Disk, MemDisk, Range, Spans, Store, Tree};
 
 use crate::model::*;
 
-fn spans(random: &mut Random) -> Spans {
+pub fn spans(random: &mut Random) -> Spans {
     let mut ends = [key(random), key(random)];
     ends.sort();
     let from = if random.random() { &ends[0][..] } else { &[] };

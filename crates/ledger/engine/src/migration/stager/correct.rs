@@ -1,8 +1,8 @@
 //! How a stretch follows the blocks.
 //!
-//! A stale stretch has sound hashes, and would bring back old balances. So what has changed is only ever found by
-//! comparing the stretch's base with the ledger. Every change can be corrected, whatever it makes of a unit. So no call
-//! can take back work that a validator has reported.
+//! A stale stretch has sound hashes, and would bring back old balances. So what has changed is only ever asked of the
+//! [trees](Tree::changes_in): the stretch's base and the ledger. Every change can be corrected, whatever it makes of a unit. So
+//! no call can take back work that a validator has reported.
 
 use super::stretch::Stretch;
 use crate::{
@@ -41,13 +41,12 @@ impl Stretch {
 
     pub(super) fn changes(&self, unit: Unit, tree: &Tree) -> Result<Changes, Fault> {
         let (base, keys) = (&self.base, Spans::between(self.from(), self.until.as_deref()));
-        let mut units = base.differences_in(tree, self.range, &keys)?;
+        let mut units = base.changes_in(tree, self.range, &keys)?;
         if unit == Unit::Item || base.root(Range::Entries) == tree.root(Range::Entries) {
             return Ok(Changes { units, entries: Vec::new() });
         }
         let large = self.left.iter().filter(|left| left.why == Unfolded::Large).map(|left| &left.key[..]);
-        let entries =
-            base.differences_in(tree, Range::Entries, &keys.without(&Spans::under(large.clone())))?;
+        let entries = base.changes_in(tree, Range::Entries, &keys.without(&Spans::under(large.clone())))?;
         let mut accounts = Vec::from_iter(entries.iter().map(|it| account_of(&it.key)));
         accounts.dedup();
         for key in large {

@@ -2,7 +2,7 @@
 //!
 //! It is of one version of the ledger, in which an old record counts as its conversion. So it is apart from the stretches, which
 //! only spare it the converting. Before H it follows the records that blocks change. From H on, calls add their own changes
-//! to the stored cells, and it follows those. Both are found by comparing trees.
+//! to the stored cells, and it follows those. The trees tell of both.
 
 use super::table::Table;
 use crate::{
@@ -107,8 +107,7 @@ impl Count {
     fn before_h(&self, units: Units<'_>, (height, base): &(Height, Base)) -> Result<(Self, u64), Fault> {
         let part = |range: Range, first: u8| {
             (units.give_way)();
-            let changes =
-                self.base.tree().differences_in(base.tree(), range, &Spans::under([&[first][..]]))?;
+            let changes = self.base.tree().changes_in(base.tree(), range, &Spans::under([&[first][..]]))?;
             let (mut net, mut both) = (CellList::default(), <[CellList; 2]>::default());
             if changes.is_empty() {
                 return Ok((net, 0));

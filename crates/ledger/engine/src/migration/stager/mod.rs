@@ -116,11 +116,10 @@ impl Stager {
     /// and saves its work. Before H it keeps up to `most_bytes` on disk, or else half of what the migration leaves free.
     pub fn keeping(store: Store, state: &State, most_bytes: Option<u64>) -> Self {
         let table = Arc::new(Table::saved_in(&store, state).unwrap_or_default());
-        Self::with(
-            store,
-            Shelf { published: table.clone().into(), saved: table.into(), ..Shelf::default() },
-            Some(most_bytes),
-        )
+        let shelf = Shelf { published: table.clone().into(), saved: table.into(), ..Shelf::default() };
+        let stager = Self::with(store, shelf, Some(most_bytes));
+        stager.note_writes_after(state);
+        stager
     }
 
     fn with(store: Store, shelf: Shelf, keeping: Option<Option<u64>>) -> Self {
@@ -151,6 +150,7 @@ impl Stager {
     /// only the work in the files that it has spoiled, and the node can go on.
     pub fn work(&self, state: &State, give_way: &(dyn Fn() + Sync)) -> Result<Worked, Fault> {
         let worked = self.next_piece(state, give_way);
+        let worked = self.0.store.check_write_sets().map_err(Fault::from).and(worked);
         self.0.note_outcome(state.height(), &worked);
         worked
     }
@@ -221,6 +221,7 @@ impl Stager {
     /// have to count new registers again.
     pub fn note_commit(&self, state: &State) {
         let Shared { store, shelf, .. } = &*self.0;
+        self.note_writes_after(state);
         let next = state.next_system().ok();
         match next.as_ref().and_then(System::open_migration).filter(|it| it.whole().is_some()) {
             Some(migration) if migration.enacted_at <= state.height() => {}
@@ -229,6 +230,14 @@ impl Stager {
             }
             None => shelf.origin.store(None),
         }
+    }
+
+    /// Has the blocks after `state` leave their write sets, if there may be staged work to bring level with them.
+    fn note_writes_after(&self, state: &State) {
+        let is_early = self.0.keeping.is_some_and(|most| most != Some(0)) && state.has_early_staging();
+        self.0
+            .store
+            .note_writes(is_early || state.next_system().is_ok_and(|it| it.open_migration().is_some()));
     }
 
     /// The system state whose migration it works on, given that of the next block.

@@ -246,7 +246,8 @@ impl Tree {
                 break;
             }
         }
-        sum.tree = self.with_top(range, trie.splice(self.top(range).as_slice(), &grafts)?)?;
+        let fork = self.with_top(range, trie.splice(self.top(range).as_slice(), &grafts)?)?;
+        sum.tree = self.with_unlisted(fork, range, || crate::Spans::between(from, sum.next.as_deref()));
         Ok(sum)
     }
 }
