@@ -82,9 +82,13 @@ impl Stretch {
         let (mut items, mut entries) = (Vec::<Change>::new(), Vec::<Change>::new());
         let mut changed_entries = changes.entries.into_iter().peekable();
         for Difference { key, ours, theirs } in changes.units {
-            let (was, is) = (Visit::of(&mut before, &key, &ours)?, Visit::of(&mut after, &key, &theirs)?);
+            let changed =
+                Vec::from_iter(from_fn(|| changed_entries.next_if(|it| account_of(&it.key) == key)));
+            let was = Visit::of(&mut before, &key, &ours)?;
+            // If only the header of a small account has changed, the base's open page has its entries.
+            let worker = if was.is_converted() && changed.is_empty() { &mut before } else { &mut after };
+            let is = Visit::of(worker, &key, &theirs)?;
             if units.unit() == Unit::Account {
-                let changed = from_fn(|| changed_entries.next_if(|it| account_of(&it.key) == key)).collect();
                 entries.extend(self.correct_entries(&key, [&was, &is], changed)?);
             }
             // The excerpt has a hole where the pass left a whole subtree as it was.
