@@ -10,7 +10,7 @@ use stepwise_types::Hash;
 use crate::{
     Fault, MAX_KEY_BYTES, Range, Result, Roots, Totals,
     format::{self, Prefix, Summary, page::Reader},
-    store::{space::Cleaning, stored_top},
+    store::{files::Files, space::Cleaning, stored_top},
     trie::{
         Trie,
         link::Link,
@@ -209,10 +209,20 @@ impl Tree {
     /// The ledger of a committed tree, read past the store's cache and apart from all other forks. So its
     /// reader takes no lock that they need. `None` unless the tree is committed.
     pub fn detached(&self) -> Option<Self> {
-        let mut tree = self.aside().cleared(Range::System);
+        self.aside().cleared(Range::System).reopened(Files::uncached)
+    }
+
+    /// A spooled tree for a block that is about to adopt it. What is read of it is cached as if it were the ledger's already.
+    pub fn for_adoption(&self) -> Self {
+        self.reopened(Files::cached).unwrap_or_else(|| self.clone())
+    }
+
+    /// The same with other handles of its files, unless some of it is in memory.
+    fn reopened(&self, handles: impl Fn(&Files) -> Arc<Files>) -> Option<Self> {
+        let mut tree = self.clone();
         for top in tree.tops.iter_mut().flatten() {
             let stored = top.stored()?;
-            *top = stored_top(top.summary.clone(), stored.address.location, stored.files.uncached());
+            *top = stored_top(top.summary.clone(), stored.address.location, handles(&stored.files));
         }
         Some(tree)
     }

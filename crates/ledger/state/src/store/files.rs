@@ -65,13 +65,20 @@ impl Files {
     }
 
     /// The same for spooled segments, which stay pinned for as long as any tree reads from them.
-    pub(super) fn pinning(segments: Opened, seal: Seal, store: Weak<Shared>) -> Arc<Self> {
-        Arc::new(Self(Arc::new(Open { segments, cache: Cache::off(), seal, store, is_past: false.into() })))
+    pub(super) fn pinning(segments: Opened, cache: Arc<Cache>, seal: Seal, store: Weak<Shared>) -> Arc<Self> {
+        Arc::new(Self(Arc::new(Open { segments, cache, seal, store, is_past: false.into() })))
     }
 
     /// The same files, with nothing cached.
     pub fn uncached(&self) -> Arc<Self> {
         Self::new(self.0.segments.clone(), Cache::off(), self.0.store.clone())
+    }
+
+    /// The same files, with all that the store caches for its ledger.
+    pub fn cached(&self) -> Arc<Self> {
+        let Open { segments, seal, store, .. } = &*self.0;
+        let cache = store.upgrade().map_or_else(Cache::off, |store| store.cache.clone());
+        Self::pinning(segments.clone(), cache, seal.clone(), store.clone())
     }
 
     /// Notes that a later commit has been made. What is read from this one is then no longer cached: it would be mostly what

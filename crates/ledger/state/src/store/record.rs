@@ -79,6 +79,11 @@ impl Location {
         u64::from(self.segment) << 32 | u64::from(self.offset)
     }
 
+    /// The segment of the record with this [id](Self::id).
+    pub fn segment_of(id: u64) -> u32 {
+        (id >> 32) as u32
+    }
+
     /// Its place in a hash table of `count` places.
     #[inline(always)]
     pub fn bucket(self, count: usize) -> usize {

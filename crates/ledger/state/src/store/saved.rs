@@ -200,6 +200,7 @@ impl Store {
 
     /// Lets go of what was saved. The next commit removes the spooled segments that nothing else holds.
     pub fn forget_saved(&self) -> Result<()> {
+        self.forget_staged_branches();
         if !self.shared.saved.lock().note.is_empty() {
             remove(&*self.shared.disk, SAVED_NAME)?;
         }
@@ -270,7 +271,7 @@ impl Store {
             let base = base.map_or(Some(None), |base| bases.get(base as usize)?.clone().map(Some))?;
             let (segments, mut seal) = (open(&mut segments.iter())?, Seal::default());
             segments.iter().for_each(|(number, _)| seal.include(&pins[number]));
-            let files = Files::pinning(segments, seal.clone(), self.weak());
+            let files = Files::pinning(segments, Cache::off(), seal.clone(), self.weak());
             let tree = tops.open(&files, &tree);
             Some(SavedExcerpt {
                 excerpt: Excerpt { tree, spans: spans.clone(), borrowed: BTreeMap::new() },

@@ -14,7 +14,7 @@ use crc32fast::Hasher;
 use parking_lot::Mutex;
 
 use super::{
-    Store,
+    Shared, Store,
     cache::Cache,
     commit::{Placed, settle_all},
     files::Files,
@@ -36,6 +36,8 @@ pub struct Spool {
     /// The segments of entries that wait for a sync, and where their new bytes start.
     bulk: Vec<(u32, u32)>,
     made: Vec<Weak<Spooled>>,
+    /// Where the branches go that edits have made.
+    cache: Arc<Cache>,
 }
 
 /// Writes the versions of one growing tree beside the latest commit, which stays as it is. A crash loses them.
@@ -53,7 +55,15 @@ impl Store {
             return Err(super::read_only());
         }
         let (open, pins, bulk, made) = Default::default();
-        Ok(Spool { store: self.clone(), open, pins, bulk, made })
+        Ok(Spool { store: self.clone(), open, pins, bulk, made, cache: Cache::off() })
+    }
+
+    /// Frees the cached branches that were staged and never adopted.
+    pub(super) fn forget_staged_branches(&self) {
+        if self.shared.staged_cache.lock().take().is_some() {
+            let used = self.shared.latest.read().manifest.segments.clone();
+            self.shared.cache.retain(|number| used.contains_key(&number));
+        }
     }
 
     /// Starts a tree beside the latest commit, from that commit's items.
@@ -86,6 +96,14 @@ impl Beside {
 }
 
 impl Spool {
+    /// Says whether the excerpts that it writes from now on will soon be edited again. The branches that edits make of them then
+    /// stay in memory, as far as the ledger's leave room.
+    pub fn cache_branches(&mut self, is_wanted: bool) {
+        let Shared { cache, staged_cache, .. } = &*self.store.shared;
+        let staged = || staged_cache.lock().get_or_insert_with(|| cache.for_stager()).clone();
+        self.cache = if is_wanted { staged() } else { Cache::off() };
+    }
+
     /// Writes an excerpt's records, which frees their memory. No tree that is to be committed may take
     /// them before [`Self::sync`]. `store_bytes` sizes the files. Gives the bytes written.
     ///
@@ -120,12 +138,14 @@ impl Spool {
             self.store.shared.unsynced.lock().note_staged(file, run, is_bulk);
             runs.lock().insert((start.segment, start.offset), (bytes.len() as u32, hasher));
         };
-        let no_cache = Cache::off();
+        // No commit takes out what an edit has left of the earlier version.
+        let replaced = plan.iter().filter_map(|(_, slot)| slot.replaces);
+        replaced.for_each(|address| drop(self.cache.remove(address)));
         let written = self.open.write(
             &plan,
             &[],
             |few| self.store.expect(few),
-            |slot, buffer| slot.put(buffer, &no_cache),
+            |slot, buffer| slot.put(buffer, &self.cache),
             sum,
         );
         let runs = runs.into_inner();
@@ -140,7 +160,7 @@ impl Spool {
         let borrowed = Seal(missing.map(|(&number, file)| self.borrow(number, file)).collect());
         seal.include(&borrowed);
         let segments = seal.0.iter().map(|spooled| (spooled.number, spooled.file.clone())).collect();
-        settle_all(plan, &Files::pinning(segments, seal.clone(), self.store.weak()));
+        settle_all(plan, &Files::pinning(segments, self.cache.clone(), seal.clone(), self.store.weak()));
         Ok((self.open.size() - before, seal))
     }
 

@@ -13,6 +13,7 @@ mod peers;
 mod scratch;
 mod space;
 mod spool;
+mod staged_cache;
 mod tiles;
 mod tiling;
 mod warming;

@@ -104,10 +104,13 @@ impl Piece<'_> {
                 // If the fault was not in the stretch's files or its base's, converting it anew meets that too.
                 match fresh {
                     Ok(Some(fresh)) => {
-                        if self.work.table.cold().contains(&index) || left > 0 && fresh.redone() > 0 {
+                        let is_cold = self.work.table.cold().contains(&index);
+                        if is_cold || left > 0 && fresh.redone() > 0 {
                             self.touch(&fresh);
                         }
-                        self.work.table.stretches[index] = Arc::new(self.store_corrected(fresh)?)
+                        self.work.spool.cache_branches(!is_cold);
+                        self.work.table.stretches[index] = Arc::new(self.store_corrected(fresh)?);
+                        self.work.spool.cache_branches(false);
                     }
                     Ok(None) | Err(_) => lost.push(index),
                 }

@@ -223,6 +223,7 @@ impl Stretch {
             part.groups[0] = Group { from: from.to_vec(), sums, tag: None, amends, ..part.groups[0] };
             part = part.part(0..end - start);
         }
+        part.excerpt.tree = part.excerpt.tree.for_adoption();
         let part = part.rebased(units, tree)?;
 
         let is_crossed = until.is_some_and(|until| part.until.as_deref().is_none_or(|end| until < end));
