@@ -57,7 +57,7 @@ pub use migration::growth::Growth;
 pub use migration::inverse::{Inverse, Reverted, Reverter};
 pub use migration::owner_check::{Owner, Ownership};
 pub use migration::room::{MIN_FREE_BYTES, MigrationRoom};
-pub use migration::stager::{CacheRoom, Staged, Stager, Tried, Trouble, Worked};
+pub use migration::stager::{CacheRoom, Kept, Staged, Stager, Tried, Trouble, Worked};
 pub use migration::trial::misreading;
 pub use migration::unit::{LIGHT_WEIGHT, RUN_ITEMS, Unit};
 pub use migration::way_back::WayBack;

@@ -1,7 +1,8 @@
 //! What validators of different versions send each other, and what a node leaves in its home.
 
+use stepwise_engine::Kept;
 use stepwise_node::Halt;
-use stepwise_producer::pace::{Capacity, Report, Staged, Update};
+use stepwise_producer::pace::{Capacity, Report, Saved, Staged, Update};
 use stepwise_types::{Leg, Position};
 
 #[test]
@@ -33,6 +34,21 @@ fn a_reach_is_pinned() {
         [&[255; 8][..], b"\x01\0\0\0\0\0\0\0\x02\0\0\0\x02\x01\0\0\0\x03\x04\0\0\0\0\0\0\0", b"\x05\0\0\0"]
             .concat();
     let word = Update::Reach(position, 5);
+    assert_eq!((word.encode(), Update::decode(&bytes)), (bytes, Some(word)));
+}
+
+#[test]
+fn saved_work_is_pinned_and_cannot_be_taken_for_a_reach() {
+    let at = |done| Position { enacted_at: 1, converters: 2, leg: Leg::Entries, key: vec![3], done };
+    let start = b"\x01\0\0\0\0\0\0\0\x02\0\0\0\x02\x01\0\0\0\x03";
+    let kept = [start, &b"\x04\0\0\0\0\0\0\0"[..], start, b"\x05\0\0\0\0\0\0\0"].concat();
+    let bytes = [&[255; 8][..], &kept, b"\x06\0\0\0\x07\0\0\0"].concat();
+    let word = Update::Saved(Saved {
+        kept: Kept { reach: at(4), but_for_turns: at(5) },
+        rate: 6,
+        levelling_rate: 7,
+    });
+    assert!(borsh::from_slice::<(Position, u32)>(&bytes[8..]).is_err());
     assert_eq!((word.encode(), Update::decode(&bytes)), (bytes, Some(word)));
 }
 

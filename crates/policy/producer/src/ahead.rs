@@ -149,7 +149,9 @@ impl Ahead {
             // An earlier proposal may have gone further.
             *self = Self { is_ready: true, ..Self::open(self.draft.parent(), self.stager.clone(), machine)? };
         }
-        self.advance(machine, |draft| ends.iter().try_for_each(|(end, steps)| draft.adopt_to(end, *steps)))?;
+        self.advance(machine, |draft| {
+            ends.iter().try_for_each(|end| draft.adopt_with_turns(&end.position, end.steps, end.turns))
+        })?;
         Ok(self.draft.steps())
     }
 

@@ -40,6 +40,8 @@ pub(crate) enum Task {
         is_final: bool,
         /// Whether the node is catching up, so that no slot lies between its blocks.
         is_replay: bool,
+        /// Whether the budget of such a block has time left in which the stager can bring its work level.
+        may_level: bool,
         unstaged: Unstaged,
     },
     Commit(Storing),
@@ -96,7 +98,9 @@ impl Job {
             Task::Prepare(ahead, unstaged) => ahead.prepare(unstaged, machine),
             Task::Build(ahead, offer, plan) => ahead.build(offer, &plan, machine),
             Task::Screen(ahead, screening, unstaged) => ahead.screen(screening, unstaged, machine),
-            Task::Run { ahead, is_replay: true, unstaged: Unstaged::Waits, .. } if ahead.owes_levelling() => {
+            Task::Run { ahead, is_replay: true, may_level: true, unstaged: Unstaged::Waits, .. }
+                if ahead.owes_levelling() =>
+            {
                 Ok(Outcome::Waits(ahead))
             }
             Task::Run { ahead, block, is_final, unstaged, .. } => {

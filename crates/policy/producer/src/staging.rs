@@ -1,9 +1,13 @@
 //! When the stager works, and how fast it goes.
 
-use crate::{Effort, Machine, Output, machine::timed, pace::Rate};
+use crate::{
+    Effort, Machine, Output,
+    machine::timed,
+    pace::{Rate, Saved},
+};
 use std::{mem, time::Duration};
-use stepwise_engine::{Fault, Stager, State, Worked, weight::RANDOM_WRITE};
-use stepwise_types::{Height, Position};
+use stepwise_engine::{Fault, Kept, Stager, State, Worked, weight::RANDOM_WRITE};
+use stepwise_types::{Height, Params};
 
 /// After failing for so many block times, the stager leaves the work to the blocks, unless those would fail too.
 const FAILING_SLOTS: u32 = 2;
@@ -11,9 +15,9 @@ const FAILING_SLOTS: u32 = 2;
 /// A slot has so many pieces at least, so that dear steps do not reach blocks in lumps.
 const LEAST_PIECES: u32 = 8;
 
-/// A report counts what the stager levels in this part of a slot, which is a quarter of the usual budget. More time than that
+/// A report counts what the stager levels in this part of a slot, which is half the usual budget. More time than that
 /// is left until the block, which otherwise does the rest itself.
-const LEVELLED_PART: u32 = 12;
+const LEVELLED_PART: u32 = 6;
 
 /// The background work of one open store.
 pub struct Staging {
@@ -30,8 +34,10 @@ pub struct Staging {
     pub had_work_left: bool,
     pub rate: Rate,
     levelling: Rate,
-    /// Where its saved work ended after the last piece, once one has run in a migration.
-    pub saved: Option<Position>,
+    /// What it had saved after the last piece, if that was for an upgrade.
+    pub kept: Option<Kept>,
+    /// What the peers were last told of that, and when.
+    said: Option<(Kept, Duration)>,
     /// The processor time that it has taken since the last commit.
     spent: Duration,
 }
@@ -67,7 +73,7 @@ pub(crate) struct Piece {
     would_fail_blocks: bool,
     /// The steps that are staged beyond that state's cursor now.
     steps: u32,
-    saved: Option<Position>,
+    kept: Option<Kept>,
     wall: Duration,
     processor: Duration,
 }
@@ -89,7 +95,8 @@ impl Staging {
             had_work_left: false,
             rate: rate.unwrap_or_default(),
             levelling: Rate::default(),
-            saved: None,
+            kept: None,
+            said: None,
             spent: Duration::ZERO,
         }
     }
@@ -126,7 +133,7 @@ impl Staging {
         committed: Height,
         (now, slot): (Duration, Duration),
     ) -> Option<Output> {
-        (self.spent, self.saved) = (self.spent + piece.processor, piece.saved);
+        (self.spent, self.kept) = (self.spent + piece.processor, piece.kept);
         let had_failed = mem::replace(&mut self.has_just_failed, piece.worked.is_err());
         let Ok(Worked::Piece { weight, is_levelling, .. }) = piece.worked else {
             // The next block may be sized for the work that was lost, so it tries again at once.
@@ -151,10 +158,31 @@ impl Staging {
         };
         self.activity = Activity::Working;
         (if is_levelling { &mut self.levelling } else { &mut self.rate }).observe(weight, piece.wall, slot);
-        let levelled =
-            self.levelling.is_known().then(|| self.levelling.steps_in(slot / LEVELLED_PART, RANDOM_WRITE));
-        self.stager.set_levelled_soon(levelled.filter(|units| *units < u32::MAX).unwrap_or(0));
+        let levelled = Some(self.levelled_in(slot / LEVELLED_PART)).filter(|units| *units < u32::MAX);
+        self.stager.set_levelled_soon(levelled.unwrap_or(0));
         None
+    }
+
+    /// What to tell the peers `now` of its saved work, if anything. It says so once in a block time, since a peer may have
+    /// restarted. It does not wait for that once it has lost work, or has done all that it can.
+    pub fn says_saved(&mut self, now: Duration, params: &Params) -> Option<Saved> {
+        let kept = self.kept.clone()?;
+        let is_due = self.said.as_ref().is_none_or(|(said, at)| {
+            let has_lost = kept.reach < said.reach || kept.but_for_turns < said.but_for_turns;
+            now >= *at + params.block_time()
+                || has_lost
+                || kept != *said && self.activity != Activity::Working
+        });
+        is_due.then(|| {
+            self.said = Some((kept.clone(), now));
+            let rate = self.steps_in(params.block_time(), params.step_weight);
+            Saved { kept, rate, levelling_rate: self.levelled_in(params.block_time()) }
+        })
+    }
+
+    /// The changed units that it brings level in this much time, or the highest value if it has timed none.
+    fn levelled_in(&self, time: Duration) -> u32 {
+        if self.levelling.is_known() { self.levelling.steps_in(time, RANDOM_WRITE) } else { u32::MAX }
     }
 
     /// Notes a commit, and gives the processor time that staging took in its slot.
@@ -189,7 +217,7 @@ pub(crate) fn stage(state: &State, stager: &Stager, aim: Aim, machine: &dyn Mach
     stager.set_owed(aim.owed);
     stager.set_rate(aim.rate);
     stager.set_piece_steps(aim.rate / LEAST_PIECES);
-    let (mut worked, mut steps, mut saved) =
+    let (mut worked, mut steps, mut kept) =
         (Err(Fault::Inconsistent("staging met a bug".to_owned())), 0, None);
     let (processor, wall) = timed(machine, || {
         machine.in_background(stager.must_level(state), &mut |give_way| {
@@ -198,7 +226,7 @@ pub(crate) fn stage(state: &State, stager: &Stager, aim: Aim, machine: &dyn Mach
                 machine.charge(Effort::Staging { weight, bytes });
             }
             steps = stager.staged(state).steps;
-            saved = state.rules().ends_chunks_at_keys.then(|| stager.saved_reach(state)).flatten();
+            kept = stager.kept(state);
         })
     });
     let would_fail_blocks = worked.as_ref().is_err_and(|fault| stager.would_fail_blocks(fault));
@@ -208,7 +236,7 @@ pub(crate) fn stage(state: &State, stager: &Stager, aim: Aim, machine: &dyn Mach
         worked,
         would_fail_blocks,
         steps,
-        saved,
+        kept,
         wall,
         processor,
     }

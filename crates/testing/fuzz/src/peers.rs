@@ -7,17 +7,31 @@ use std::{
 };
 use stepwise_chain::{MAX_RESPONSE_BYTES, Part, Request, Response, Sealed, Server};
 use stepwise_consensus::Committee;
+use stepwise_engine::Kept;
 use stepwise_fixtures::chain::*;
-use stepwise_producer::pace::{Capacity, Next, Plan, Report, Reports, Staged, Update};
+use stepwise_producer::pace::{Calls, Capacity, Next, Plan, Report, Reports, Saved, Staged, Update};
 use stepwise_state::{Chunk, ChunkId, ImportError, Importer, MemDisk, Proof, Range, Store, Tree};
-use stepwise_types::{Hash, Header, Height, PublicKey, Seal, Transaction, encode};
+use stepwise_types::{Hash, Header, Height, Leg, Position, PublicKey, Seal, Transaction, encode};
 
 pub fn messages() -> Vec<Vec<u8>> {
     let (block, seal) = CHAIN.block(1);
     let capacity = Capacity { transactions: 900, floor: 2, beside_step: vec![800, 500] };
     let report = Report { height: 7, time_ms: 9, capacity };
     let forwarded = vec![(7 as Height, block.body.transactions[0].clone())];
-    vec![encode(&(&block.header, seal.as_ref().unwrap())), encode(&vec![report; 3]), encode(&forwarded)]
+    let kept = Kept { reach: at(20), but_for_turns: at(250) };
+    let words = [
+        Update::Saved(Saved { kept, rate: 60, levelling_rate: 800 }),
+        Update::Staged(Staged { steps: 9, rate: 70 }),
+        Update::Reach(at(100), 50),
+        Update::Report(Report::new(17, 9, 900)),
+    ];
+    let said = |number: u8| words.iter().map(move |word| (number, word.encode()));
+    vec![
+        encode(&(&block.header, seal.as_ref().unwrap())),
+        encode(&vec![report; 3]),
+        encode(&forwarded),
+        encode(&Vec::from_iter((1..5).flat_map(said).chain(said(5).take(1)))),
+    ]
 }
 
 /// Seals, pace reports and forwarded transactions.
@@ -36,12 +50,43 @@ pub fn message(input: &[u8]) {
             heard.hear(key, &report);
         }
         for taken in [0, 700, u32::MAX] {
-            assert!(matches!(heard.plan(0), Plan::Steps(..=3)), "more than the leader can take");
-            heard.committed(17, taken, true, None);
+            assert!(matches!(heard.plan(0, 0), Plan::Steps(..=3)), "more than the leader can take");
+            heard.committed(17, (taken, None), true, None);
         }
+    }
+    if let Some(words) = decode::<Vec<(u8, Vec<u8>)>>(input) {
+        plan_by_reaches(&words);
     }
     Update::decode(input);
     decode::<Vec<(Height, Transaction)>>(input);
+}
+
+fn at(key: u8) -> Position {
+    Position { enacted_at: 7, converters: 1, leg: Leg::Headers, key: vec![key; 32], done: u64::MAX }
+}
+
+/// Whatever the validators with these numbers say, a leader goes no further than it has staged itself.
+fn plan_by_reaches(words: &[(u8, Vec<u8>)]) {
+    let key = |number: u8| PublicKey([number % 7; 32]);
+    let mut heard = Reports::new(Some(key(0)), (0..7).map(key));
+    let next = Next { height: 17, enacted_at: Some(7), is_awaited: false, can_be_staged: true };
+    heard.set_own(next, 30, Staged { steps: 30, rate: 90 }, Some(at(200)));
+    heard.set_cursor(Some(at(9)));
+    heard.set_calls(Calls { count: 900, weight: 9, limit: 20, follow_h: true });
+    for (number, bytes) in words {
+        match Update::decode(bytes) {
+            Some(Update::Staged(staged)) => heard.hear_staged(key(*number), staged),
+            Some(Update::Reach(reach, splice)) => heard.hear_reach(key(*number), reach, splice),
+            Some(Update::Saved(saved)) => heard.hear_saved(key(*number), saved),
+            Some(Update::Report(report)) => heard.hear(key(*number), &report),
+            Some(Update::Clock(_) | Update::Guess(_)) | None => {}
+        }
+    }
+    for taken in [0, 700, u32::MAX] {
+        let Plan::Ends(ends) = heard.plan(0, taken.into()) else { panic!("the leader has a reach") };
+        assert!(ends.iter().all(|end| end.position <= at(200)), "more than the leader can take");
+        heard.committed(17, (taken, Some(&at(50))), true, None);
+    }
 }
 
 static SERVER: LazyLock<Server> = LazyLock::new(|| Server::new(Machine::at(MIGRATING).open().unwrap()));

@@ -35,9 +35,14 @@ impl Draft {
     /// The same from protocol 6 on, but it converts nothing. So it also ends where the stager has, before deletions, and
     /// before a turn or a step of a merge that the ceiling would cut short.
     pub fn adopt_to(&mut self, end: &Position, most_steps: u32) -> Result<(), Fault> {
+        self.adopt_with_turns(end, most_steps, u32::MAX)
+    }
+
+    /// The same, if only so many of those steps may be `turns` of large accounts.
+    pub fn adopt_with_turns(&mut self, end: &Position, most_steps: u32, turns: u32) -> Result<(), Fault> {
         self.drop_spoiled();
         let end = self.reach().min(end.clone());
-        self.lead(Aim { only_adopts: true, ..Aim::towards(&end, most_steps) })
+        self.lead(Aim { only_adopts: true, turns, ..Aim::towards(&end, most_steps) })
     }
 
     /// Whether the block names its end, and [`Self::adopt_to`] moves the cursor now or once the stager has come further.

@@ -27,6 +27,8 @@ pub(crate) struct Aim<'a> {
     pub steps: u32,
     /// or so much [`Stage::adoption_weight`].
     pub adoption: u64,
+    /// It starts no turn of a large account once the chunk's turns weigh so many steps.
+    pub turns: u32,
     /// Whether it goes on when no old item is left, since a block has.
     pub is_named: bool,
     /// Whether it ends before the first work that is not staged.
@@ -36,7 +38,7 @@ pub(crate) struct Aim<'a> {
 impl<'a> Aim<'a> {
     /// A leader's, which may end anywhere up to `end`.
     pub fn towards(end: &'a Position, steps: u32) -> Self {
-        Self { end, steps, adoption: u64::MAX, is_named: false, only_adopts: false }
+        Self { end, steps, adoption: u64::MAX, turns: u32::MAX, is_named: false, only_adopts: false }
     }
 
     /// The end that a block names.

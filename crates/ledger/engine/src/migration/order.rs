@@ -123,7 +123,10 @@ impl Sweep<'_> {
                 .min(allowed.saturating_sub(stage.burden).div_ceil(price)),
             items: ceiling.items.map_or(u64::MAX, |most| most.saturating_sub(stage.visited)),
         };
-        let is_wanted = stage.position < *aim.end && limit.weight > 0 && (is_useful || aim.is_named);
+        let has_turn_left =
+            !matches!(work, Work::Turn(_)) || stage.turn_weight / step_weight < aim.turns.into();
+        let is_wanted =
+            stage.position < *aim.end && limit.weight > 0 && has_turn_left && (is_useful || aim.is_named);
         let is_possible = || !aim.only_adopts || self.is_staged(stage, &work, limit);
         (is_wanted && is_possible()).then_some(Next { work, price, limit })
     }

@@ -34,6 +34,8 @@ pub(crate) struct Stage {
     pub position: Position,
     /// The weight of the steps so far.
     pub weight: u64,
+    /// The part of that for the turns of large accounts.
+    pub turn_weight: u64,
     /// The items that they passed and that count against the ceiling.
     pub visited: u64,
     /// In a chunk: the completed cells that do not make up such an item yet.
@@ -129,6 +131,7 @@ impl Stage {
             steps: 0,
             position: Position::default(),
             weight: 0,
+            turn_weight: 0,
             visited: 0,
             uncounted_cells: 0,
             bytes: 0,
@@ -389,6 +392,7 @@ impl Sweep<'_> {
             )?;
         }
         stage.weight += turn.weight.min(self.units.step_weight);
+        stage.turn_weight += turn.weight.min(self.units.step_weight);
         stage.visited += if job.is_demanded { 0 } else { turn.visited };
         stage.bytes += turn.bytes;
 

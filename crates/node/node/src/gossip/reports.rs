@@ -30,11 +30,12 @@ impl Reports {
             }
             let (bytes, view) = (update.encode(), self.voting.view());
             let (committee, is_behind) = (self.voting.committee(), update == Update::Staged(Staged::BEHIND));
-            // A newcomer, and a validator that is behind, may not know who leads next.
-            if is_behind == committee.is_some() {
+            // A newcomer, and a validator that is behind, may not know who leads next. Saved work counts for every later leader.
+            let is_saved = matches!(update, Update::Saved(_));
+            if is_behind == committee.is_some() || is_saved {
                 link.broadcast(bytes.clone().into());
             }
-            let Some(committee) = committee.filter(|_| !is_behind) else { continue };
+            let Some(committee) = committee.filter(|_| !is_behind && !is_saved) else { continue };
             let leaders = (view..).take(committee.members().len()).map(|view| committee.leader(view));
             for leader in leaders.filter(|leader| link.is_connected(leader)).take(HEARERS) {
                 link.send(leader, bytes.clone().into());

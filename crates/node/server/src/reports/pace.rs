@@ -24,7 +24,7 @@ pub fn of(app: &App, migration: &Migration) -> Option<Limit> {
         Limiter::CatchingUp(key) => (
             LimitedBy::CatchingUp,
             Some(key),
-            " limits the pace until it has caught up, or has been silent for ten blocks.",
+            " limits the pace: it is away or catching up, and blocks must fit its budget when it replays them.",
         ),
         Limiter::Nobody => {
             (LimitedBy::Nobody, None, "The sweep runs at the validators' speed, and none holds it back.")

@@ -1,17 +1,22 @@
 //! How far a block moves the sweep's cursor. No clock, no I/O.
 //!
 //! A block's calls stop at a fixed limit of weight, so nothing here concerns them. Its steps stop at what the validators
-//! have [reported](Reports) as staged. `docs/internals/pace.md` has the rules for operators.
+//! have [reported](Reports) as staged or saved. `docs/internals/pace.md` has the rules for operators.
 
+mod absent;
+mod limiter;
+mod plan;
 mod rate;
 mod reports;
 mod standing;
 mod update;
 
+pub use limiter::Limiter;
+pub use plan::{End, Plan};
 pub use rate::Rate;
-pub use reports::{Limiter, Next, Plan, Reports, STANDING_BLOCKS};
+pub use reports::{Calls, Next, Reports, STANDING_BLOCKS};
 pub use standing::Standing;
-pub use update::{Capacity, MAX_STEPS, Report, Staged, Update};
+pub use update::{Capacity, MAX_STEPS, Report, Saved, Staged, Update};
 
 use std::time::Duration;
 use stepwise_types::Params;
@@ -32,6 +37,12 @@ pub fn fuse(params: &Params) -> Duration {
 /// The part of the fuse that a block's steps may take, so that calls keep the rest.
 pub fn sweep_fuse(params: &Params) -> Duration {
     fuse(params) / 2
+}
+
+/// How long a replayed block before H may wait for the stager to bring its work level, if the `last` block took so long.
+pub fn levelling_wait(last: Option<Duration>, params: &Params) -> Duration {
+    let budget = params.budget();
+    (budget * 3 / 4).saturating_sub(last.unwrap_or(budget)).max(budget / 4)
 }
 
 /// Adopting work takes under a twentieth as long as staging it. So what is staged in so many slots fits one splice.

@@ -1,6 +1,7 @@
 //! What validators tell each other on the pace link.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use stepwise_engine::Kept;
 use stepwise_types::{Height, Position, encode};
 
 /// The most steps that a report lists, which bounds its size.
@@ -17,6 +18,8 @@ pub enum Update {
     Staged(Staged),
     /// Where that ends, and the most steps that it takes in one splice. Only validators of protocol 6 send it.
     Reach(Position, u32),
+    /// What the sender has saved, from the upload on. 0.9.0 drops this, as a reach that is too long.
+    Saved(Saved),
     /// The steps that the sender has run for a block.
     Report(Report),
 }
@@ -41,6 +44,24 @@ impl Staged {
 
     /// That of one which has timed no staging.
     pub const UNKNOWN: Self = Self { steps: 0, rate: u32::MAX };
+}
+
+/// What a validator counts with while it is away.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Saved {
+    /// The work that it would come back with.
+    pub kept: Kept,
+    /// As in [`Staged`].
+    pub rate: u32,
+    /// The changed units that it brings level in a slot, or the highest value if it has timed none.
+    pub levelling_rate: u32,
+}
+
+impl Default for Saved {
+    /// That of a validator of which nothing is known.
+    fn default() -> Self {
+        Self { kept: Kept::default(), rate: u32::MAX, levelling_rate: u32::MAX }
+    }
 }
 
 /// What a validator tells the coming leaders once it has run steps ahead.
@@ -90,14 +111,16 @@ impl Update {
             Self::Guess(time_ms) => encode(&(GUESS, time_ms)),
             Self::Staged(staged) => encode(&(STAGED, staged)),
             Self::Reach(position, steps) => encode(&(REACH, position, steps)),
+            Self::Saved(saved) => encode(&(REACH, saved)),
             Self::Report(report) => encode(report),
         }
     }
 
     /// Reads a message, unless it is malformed.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        if let Some(position) = bytes.strip_prefix(&REACH.to_le_bytes()) {
-            return borsh::from_slice(position).ok().map(|(position, steps)| Self::Reach(position, steps));
+        if let Some(rest) = bytes.strip_prefix(&REACH.to_le_bytes()) {
+            let reach = borsh::from_slice(rest).map(|(position, steps)| Self::Reach(position, steps));
+            return reach.or_else(|_| borsh::from_slice(rest).map(Self::Saved)).ok();
         }
         match (borsh::from_slice(bytes), borsh::from_slice(bytes)) {
             (Ok((CLOCK, time_ms)), _) => Some(Self::Clock(time_ms)),

@@ -97,6 +97,7 @@ impl Producer {
                 self.outputs.push(failure);
             }
         }
+        self.say_saved();
     }
 
     fn ran(&mut self, ahead: Ahead, result: Result<Executed, Disagreement>) {
@@ -142,6 +143,10 @@ impl Producer {
         let is_live = is_paced && (0..2).any(|more| self.reports.ready_for(state.height() + more).is_some());
         (self.last_commit, self.last_run) = (Some(self.now), Some(self.now));
         self.last_calls = (transactions as u32, work.execution);
+        self.last_total = Some(work.total());
+        if state.system().pending.is_none() && !is_migrating(&state) {
+            self.reports.forget_saved();
+        }
         let splice = (state.header().sweep_steps, work.sweep);
         if !(state.rules().ends_chunks_at_keys && is_migrating(&state)) {
             self.last_splice = Default::default();
@@ -171,6 +176,7 @@ impl Producer {
         let rate = self.staging.as_ref().is_some_and(|it| it.rate.is_known()).then_some(staged.rate);
         let splice = most_spliced(rate, self.last_splice, parent.params());
         self.reports.set_own_splice(splice);
+        self.reports.set_cursor(ahead.draft.position_after(0));
         if self.reports.set_own(next, ready, staged, reach.clone().filter(|_| splices)) {
             let report = Report::new(height, ready, parent.limits().transfers());
             let reach = reach.map(|reach| Update::Reach(reach, splice));

@@ -7,7 +7,7 @@ use crate::{
     Answer, Disagreement, Event, Machine, Output, Request, Ticket,
     ahead::Ahead,
     forks::Forks,
-    pace::{Limiter, Reports, STANDING_BLOCKS, Staged, Standing, Update, fuse},
+    pace::{Limiter, Reports, Staged, Standing, Update, fuse},
     staging::Staging,
     waits::Waits,
 };
@@ -55,6 +55,8 @@ pub struct Producer {
     /// Its transactions and how long they ran, and the same for the steps of this migration's largest or longest splice.
     last_calls: (u32, Duration),
     last_splice: (u32, Duration),
+    /// All that it took, without waits.
+    last_total: Option<Duration>,
     /// When a job on a block last started or ended, apart from preparing and building. A leader that was paused
     /// builds before it hears that its view is over.
     last_run: Option<Duration>,
@@ -102,6 +104,7 @@ impl Producer {
             last_commit: None,
             last_calls: Default::default(),
             last_splice: Default::default(),
+            last_total: None,
             last_run: None,
             outputs: Vec::new(),
         }
@@ -125,6 +128,7 @@ impl Producer {
             Event::Heard(peer, Update::Report(report)) => self.reports.hear(peer, &report),
             Event::Heard(peer, Update::Staged(staged)) => self.reports.hear_staged(peer, staged),
             Event::Heard(peer, Update::Reach(reach, splice)) => self.reports.hear_reach(peer, reach, splice),
+            Event::Heard(peer, Update::Saved(saved)) => self.reports.hear_saved(peer, saved),
             Event::Heard(_, Update::Clock(_) | Update::Guess(_)) => {}
             Event::Asked(ticket, Request::Prepare { parent }) => {
                 self.stop_preparing(Answer::Unknown);
@@ -250,18 +254,24 @@ impl Producer {
             self.standing.fell_behind(!self.is_cold && self.reports.is_slow(self.rate()));
             self.outputs.push(Output::FellBehind);
         }
-        // One that has yet to reach H, and is far behind, counts as away. Otherwise the sweep would wait for its whole replay.
-        let is_near = tip <= state.height() + STANDING_BLOCKS;
         let may_sweep = system.open_migration().is_some()
-            || is_near && system.pending.as_ref().is_some_and(|it| it.upgrade.height <= tip);
+            || system.pending.as_ref().is_some_and(|it| it.upgrade.height <= tip);
         if may_sweep && self.standing.says_behind(state.height(), tip, self.now, &self.params) {
-            let saved = self.staging.as_ref().and_then(|it| it.saved.clone());
+            let saved = self.staging.as_ref().and_then(|it| Some(it.kept.clone()?.reach));
             let words = [saved.map(|it| Update::Reach(it, u32::MAX)), Some(Update::Staged(Staged::BEHIND))];
             self.outputs.extend(words.into_iter().flatten().map(Output::Say));
         }
+        self.say_saved();
         if !self.is_staging && !self.waits.is_empty() {
             self.staging.iter_mut().for_each(Staging::retry);
             self.try_held();
+        }
+    }
+
+    fn say_saved(&mut self) {
+        if let Some(saved) = self.staging.as_mut().and_then(|it| it.says_saved(self.now, &self.params)) {
+            self.reports.set_own_levelling_rate(saved.levelling_rate);
+            self.outputs.push(Output::Say(Update::Saved(saved)));
         }
     }
 

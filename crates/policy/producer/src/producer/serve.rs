@@ -5,7 +5,7 @@ use crate::{
     Answer, Disagreement, Job, Offer, Output, Request, Ticket,
     ahead::{Ahead, Screening, Unstaged},
     job::{Storing, Task},
-    pace::{Plan, stays_empty},
+    pace::{Calls, Plan, levelling_wait, stays_empty},
     staging::{Aim, Staging},
 };
 use std::{mem, sync::Arc, time::Duration};
@@ -98,7 +98,7 @@ impl Producer {
             return self.prepare(ahead);
         }
         let failed = self.count_proposal(parent.height() + 1);
-        let mut plan = self.reports.plan(failed);
+        let mut plan = self.reports.plan(failed, offer.transactions.len() as u64);
         if stays_empty(parent.height().saturating_sub(self.committed().map_or(0, State::height))) {
             (plan, offer.transactions, offer.late) = (Plan::Steps(0), Vec::new(), None);
         }
@@ -129,11 +129,13 @@ impl Producer {
     fn execute(&mut self, ticket: Ticket, block: Arc<Block>, request: Request) {
         let (header, is_final) = (block.header.clone(), matches!(request, Request::Commit { .. }));
         let is_replay = matches!(request, Request::Commit { catching_up: true, .. });
+        let may_level = self.waits.of(&header, self.now) < levelling_wait(self.last_total, &self.params);
         self.work_on(ticket, &header, request, |ahead, unstaged| Task::Run {
             ahead,
             block,
             is_final,
             is_replay,
+            may_level,
             unstaged,
         });
     }
@@ -176,8 +178,14 @@ impl Producer {
         executed.work.recovery = waited;
         executed.work.catching_up = catching_up || self.standing.is_recovering() && !waited.is_zero();
         let goes_on = block.header.migration.phase == Phase::Migrating;
-        self.reports.set_cursor(block.chunk_end().cloned());
-        self.reports.committed(height, block.header.sweep_steps, goes_on, executed.bound);
+        let (steps, end) = (block.header.sweep_steps, block.chunk_end());
+        self.reports.committed(height, (steps, end), goes_on, executed.bound);
+        self.reports.set_calls(Calls {
+            count: executed.applied.calls(),
+            weight: block.header.weight.saturating_sub(executed.applied.sweep_weight),
+            limit: held.limits().calls,
+            follow_h: executed.applied.state.system().open_migration().is_some(),
+        });
         let storing = Storing { block, seal, executed, spent: self.take_draft(&parent) };
         self.start(Running::Committing(ticket), Task::Commit(storing));
     }

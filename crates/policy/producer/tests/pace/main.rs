@@ -8,14 +8,19 @@ use std::{fs, ops::RangeInclusive, path::Path};
 
 /// Runs a script, and gives it back with the output of each `run`, and of each `expect` that does not hold.
 fn play(script: &str) -> String {
+    play_under(script, true)
+}
+
+/// The same under the newest protocol, whose blocks name where their steps end, or under one before 6.
+fn play_under(script: &str, names_ends: bool) -> String {
     let (mut network, mut blocks, mut played) =
-        (Network::new([100; 4].into_iter()), Vec::new(), String::new());
+        (Network::new([100; 4].into_iter(), names_ends), Vec::new(), String::new());
     for line in script.lines().filter(|line| !line.starts_with('>')) {
         played += &format!("{line}\n");
         match line.split('#').next().unwrap().split_whitespace().collect::<Vec<_>>()[..] {
             [] => {}
             ["machines", ref slowness @ ..] => {
-                network = Network::new(slowness.iter().flat_map(|it| machines(it)))
+                network = Network::new(slowness.iter().flat_map(|it| machines(it)), names_ends)
             }
             ["set", which, ref settings @ ..] => {
                 for (index, setting) in
@@ -32,6 +37,9 @@ fn play(script: &str) -> String {
             ["failed", count] => network.failed = number(count),
             ["lag", blocks] => network.lag = number(blocks).into(),
             ["enact"] => network.is_enactment = true,
+            ["notice", steps] if names_ends => network.give_notice(number(steps)),
+            ["ledger", steps] => network.ledger = Some(number(steps)),
+            ["turns", steps] => network.turns = number(steps),
             ["await"] => network.is_awaited = true,
             [command @ ("run" | "warm"), count, waiting] => {
                 blocks = Vec::from_iter((0..number(count)).map(|_| network.block(number(waiting))));
@@ -83,6 +91,7 @@ fn set(machine: &mut model::Machine, setting: &str) {
         "step_ms" => &mut machine.step_ms,
         "step_mib" => &mut machine.step_mib,
         "adopt_us" => &mut machine.adopt_us,
+        "level_us" => &mut machine.level_us,
         "link_us" => &mut machine.link_us,
         "disk_mib_s" => &mut machine.disk_mib_s,
         "sync_ms" => &mut machine.sync_ms,
@@ -144,8 +153,10 @@ fn describe(blocks: &[Block]) -> String {
 }
 
 fn check(script: &str) {
-    let played = play(script);
-    assert!(!played.contains("BROKEN"), "{played}");
+    for names_ends in [true, false] {
+        let played = play_under(script, names_ends);
+        assert!(!played.contains("BROKEN"), "with names_ends = {names_ends}:\n{played}");
+    }
 }
 
 #[test]
@@ -158,6 +169,12 @@ fn every_script_holds_and_gives_its_output() {
             let played = play(&script);
             if played != script || played.contains("BROKEN") {
                 println!("{path:?} gives:\n{played}");
+                failed.push(path.clone());
+            }
+            // Only from protocol 6 on is anything converted in a notice.
+            let older = (!script.contains("\nnotice")).then(|| play_under(&script, false));
+            if let Some(older) = older.filter(|it| it.contains("BROKEN")) {
+                println!("{path:?} gives before protocol 6:\n{older}");
                 failed.push(path.clone());
             }
             if std::env::var_os("REWRITE").is_some() {
@@ -394,10 +411,10 @@ fn full_blocks_fit_a_slow_validator_that_their_leader_needs_and_has_not_heard() 
 
 /// A step takes a sixth of the budget.
 #[test]
-fn a_silent_liar_leaves_a_migration_of_very_dear_steps_its_pace() {
+fn a_silent_liar_leaves_a_migration_of_very_dear_steps_one_in_every_block() {
     check(
         "set all step_ms=380 adopt_us=15000 \n warm 8 10 \n warm 4 10 \n expect steps=8..
-        set 3 lying-low \n warm 1 10 \n set 3 away \n warm 1 10 \n warm 20 10 \n expect mean_steps=8..",
+        set 3 lying-low \n warm 1 10 \n set 3 away \n warm 1 10 \n warm 20 10 \n expect steps=1.. percent_when_back=..50",
     );
 }
 

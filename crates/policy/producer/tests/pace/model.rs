@@ -3,11 +3,15 @@
 //! Weights are honest: a full block takes the slowest machine that founds the network half the budget.
 
 use std::{collections::VecDeque, time::Duration};
+use stepwise_engine::Kept;
 use stepwise_producer::{
     Work,
-    pace::{Limiter, Next, Plan, Rate, Report, Reports, Staged, Standing, fuse, stays_empty, sweep_fuse},
+    pace::{
+        Calls, Limiter, Next, Plan, Rate, Report, Reports, Saved, Staged, Standing, fuse, most_spliced,
+        stays_empty, sweep_fuse,
+    },
 };
-use stepwise_types::{Hash, Height, Params, PublicKey};
+use stepwise_types::{Hash, Height, Leg, Params, Position, PublicKey};
 
 pub const BUDGET: Duration = Duration::from_secs(2);
 const SLOT: Duration = Duration::from_secs(6);
@@ -53,6 +57,8 @@ pub struct Machine {
     pub step_mib: u32,
     /// What adopting a staged one takes. With zero, nothing can be staged.
     pub adopt_us: u32,
+    /// What bringing staged work level with one call takes. Only a machine that replays a block does that inside it.
+    pub level_us: u32,
     /// What an adopted step adds to the commit.
     pub link_us: u32,
     /// A block's steps from this one on take these instead.
@@ -71,6 +77,8 @@ pub struct Machine {
     replayed: Duration,
     calls: u32,
     rate: Rate,
+    /// The calls of the migration since it last staged, and of the block before.
+    unlevelled: u32,
 }
 
 pub struct Network {
@@ -91,6 +99,14 @@ pub struct Network {
     pub failed: u32,
     /// The ancestors of each block that are not final.
     pub lag: u64,
+    /// Whether blocks name where their staged steps end, as from protocol 6 on.
+    names_ends: bool,
+    /// The steps of the whole migration, if it has an end.
+    pub ledger: Option<u32>,
+    /// So many steps at its start are turns of a large account.
+    pub turns: u32,
+    /// The steps that blocks have taken since H.
+    cursor: u32,
     enacted_at: Height,
     draws: u64,
 }
@@ -132,6 +148,7 @@ impl Machine {
             step_ms: 30,
             step_mib: 0,
             adopt_us: 0,
+            level_us: 0,
             link_us: 0,
             hard: None,
             disk_mib_s: 400,
@@ -145,12 +162,24 @@ impl Machine {
             replayed: Duration::ZERO,
             calls: 0,
             rate: Rate::default(),
+            unlevelled: 0,
         }
     }
 
     /// Forgets what it has measured and staged.
     pub fn restart(&mut self) {
         (self.staged, self.rate) = (0, Rate::default());
+    }
+
+    /// What it tells the others of its saved work.
+    fn saved(&self, kept: Kept) -> Saved {
+        let levelling_rate = SLOT.as_nanos().checked_div(self.time(self.level_us).as_nanos());
+        let (rate, levelling_rate) =
+            (self.rate.steps_in(SLOT, 1000), levelling_rate.map_or(u32::MAX, |it| it as u32));
+        match self.role {
+            Role::LyingLow | Role::LyingBehind => Saved { kept: Kept::default(), rate: 1, levelling_rate: 1 },
+            _ => Saved { kept, rate, levelling_rate },
+        }
     }
 
     fn time(&self, micros: u32) -> Duration {
@@ -230,7 +259,13 @@ impl Machine {
         u64::from(self.call_bytes) * u64::from(calls)
     }
 
-    fn run(&mut self, height: Height, (steps, calls): (u32, u32), mut draw: impl FnMut() -> u32) -> Duration {
+    /// Runs a block whose steps, apart from so many `turns`, pass this part of the ledger, in thousandths.
+    fn run(
+        &mut self,
+        height: Height,
+        [steps, turns, part, calls]: [u32; 4],
+        mut draw: impl FnMut() -> u32,
+    ) -> Duration {
         let noise = self.noise;
         let mut noisy = |time: Duration| time * (100 - noise + (draw() + draw()) * noise / 255) / 100;
         let sweep_bytes: u64 = (0..steps).map(|index| self.step(index).1).sum();
@@ -241,7 +276,10 @@ impl Machine {
             noisy(Duration::from_micros(1000 * u64::from(self.sync_ms) + writing)) + once(&mut self.stall_ms);
         let commit = commit + self.time(self.link_us) * steps;
         let missing = if self.stages() { (1000 * steps).saturating_sub(self.staged) } else { 0 };
-        let (sweep, recovery) = (self.sweep(steps), self.time(self.step_ms) * missing);
+        let missing = if self.is_absent() { missing.max(1000 * turns) } else { missing };
+        let levelling = self.time(self.level_us) * self.unlevelled * part / 1000 * self.is_absent().into();
+        let (sweep, recovery) = (self.sweep(steps) + levelling, self.time(self.step_ms) * missing);
+        self.unlevelled = calls + if self.is_absent() { self.unlevelled } else { 0 };
         self.work =
             Work { sweep, execution, commit, recovery, catching_up: self.is_absent(), ..Work::default() };
         (self.staged, self.calls) = (self.staged.saturating_sub(1000 * steps), calls);
@@ -255,7 +293,7 @@ impl Machine {
 }
 
 impl Network {
-    pub fn new(slowness: impl Iterator<Item = u32>) -> Self {
+    pub fn new(slowness: impl Iterator<Item = u32>, names_ends: bool) -> Self {
         let machines = Vec::from_iter(slowness.map(Machine::new));
         Self {
             reports: Reports::new(Some(key(0)), (0..machines.len()).map(key)),
@@ -269,6 +307,10 @@ impl Network {
             is_withheld: false,
             failed: 0,
             lag: 0,
+            names_ends,
+            ledger: None,
+            turns: 0,
+            cursor: 0,
             enacted_at: 1,
             draws: 0,
         }
@@ -299,69 +341,134 @@ impl Network {
         (0..ALLOWANCE).take_while(fits).count() as u32
     }
 
+    /// Has all convert so many steps in the notice of a migration that the next block enacts, and say so.
+    pub fn give_notice(&mut self, steps: u32) {
+        (self.enacted_at, self.cursor) = (self.height + 1, 0);
+        for index in 0..self.machines.len() {
+            self.machines[index].staged = 1000 * steps;
+            let kept = Kept { reach: Position::default(), but_for_turns: self.at(steps) };
+            self.reports.hear_saved(key(index), self.machines[index].saved(kept));
+        }
+    }
+
+    /// The position after so many steps from the cursor. A migration with no end has no headers that calls change.
+    fn at(&self, steps: u32) -> Position {
+        let steps = self.cursor.saturating_add(steps);
+        let (leg, key) = match self.ledger {
+            Some(all) if steps >= all => (Leg::Done, 0),
+            Some(all) => (
+                Leg::Headers,
+                u64::MAX / u64::from(all - self.turns) * u64::from(steps.saturating_sub(self.turns)),
+            ),
+            None => (Leg::Entries, steps.into()),
+        };
+        let done = u64::MAX - u64::from(self.turns.saturating_sub(steps));
+        Position { enacted_at: self.enacted_at, converters: 1, leg, key: key.to_be_bytes().into(), done }
+    }
+
+    /// What one machine says before the block at this height, unless it is away. The leader hears a late one afterwards.
+    fn hear(&mut self, index: usize) {
+        let (height, most_unstaged) = (self.height, self.most_unstaged());
+        let machine = &mut self.machines[index];
+        if machine.role != Role::Away && machine.is_absent() && machine.catch_up(height - 1) {
+            self.reports.hear_staged(key(index), Staged::BEHIND);
+        }
+        if machine.is_absent() {
+            return;
+        }
+        let (rate, ready) = (machine.stage(), machine.ready(most_unstaged));
+        let (machine, from) = (&self.machines[index], key(index));
+        let (staged, reach) = (Staged { steps: machine.staged / 1000, rate }, self.at(machine.staged / 1000));
+        let splices = self.names_ends && machine.stages();
+        // The model's splices take as long as their steps, and all machines have timed one.
+        let splice = most_spliced(None, (ALLOWANCE, machine.sweep(ALLOWANCE)), &params());
+        let saved = machine.saved(Kept { reach: reach.clone(), but_for_turns: reach.clone() });
+        let (staged, ready, reach, splice) = match machine.role {
+            _ if index == self.leader => {
+                let (enacted_at, is_awaited) = (Some(self.enacted_at), self.is_awaited && self.has_turns());
+                let next = Next { height, enacted_at, is_awaited, can_be_staged: machine.stages() };
+                self.reports.set_own(next, ready, staged, splices.then_some(reach));
+                self.reports.set_own_splice(splice);
+                self.reports.set_own_levelling_rate(saved.levelling_rate);
+                self.reports.set_cursor(splices.then(|| self.at(0)));
+                return;
+            }
+            Role::Honest | Role::Late | Role::Away => (staged, ready, reach, splice),
+            Role::LyingBehind => (Staged::BEHIND, 0, Position::default(), u32::MAX),
+            Role::LyingLow => (Staged { steps: 0, rate: 1 }, 0, Position::default(), 0),
+            Role::LyingHigh => {
+                (Staged { steps: u32::MAX, rate: u32::MAX }, u32::MAX, Position::HIGHEST, u32::MAX - 1)
+            }
+        };
+        if splices {
+            self.reports.hear_saved(from, saved);
+            self.reports.hear_reach(from, reach, splice);
+        }
+        self.reports.hear_staged(from, staged);
+        if staged != Staged::BEHIND {
+            self.reports.hear(from, &Report::new(height, ready, 0));
+        }
+    }
+
+    /// Whether the cursor is at work that payments can wait for. All is, unless the script has said how much.
+    fn has_turns(&self) -> bool {
+        self.turns == 0 || self.cursor < self.turns
+    }
+
+    /// The steps that a leader's draft takes by this plan.
+    fn steps_of(&self, plan: Plan) -> u32 {
+        let ends = match plan {
+            Plan::Steps(steps) => return steps,
+            Plan::Ends(ends) => ends,
+        };
+        let (left, turns) =
+            (self.ledger.map_or(u32::MAX, |all| all - self.cursor), self.turns.saturating_sub(self.cursor));
+        ends.iter().fold(0, |taken, end| {
+            let most =
+                ALLOWANCE.min(left).min(end.steps).min(if end.turns < turns { end.turns } else { u32::MAX });
+            (taken..most).find(|steps| self.at(*steps) >= end.position).unwrap_or(most.max(taken))
+        })
+    }
+
     pub fn block(&mut self, waiting: u32) -> Block {
         self.height += 1;
-        let (height, full, mut late) = (self.height, self.full(), Vec::new());
-        let most_unstaged = self.most_unstaged();
+        let (height, full) = (self.height, self.full());
         if std::mem::take(&mut self.is_enactment) {
-            self.enacted_at = height;
+            (self.enacted_at, self.cursor) = (height, 0);
         }
         let leader_first = (0..self.machines.len()).cycle().skip(self.leader).take(self.machines.len());
-        for index in leader_first {
-            let machine = &mut self.machines[index];
-            if machine.role != Role::Away && machine.is_absent() && machine.catch_up(height - 1) {
-                self.reports.hear_staged(key(index), Staged::BEHIND);
-            }
-            if machine.is_absent() {
-                continue;
-            }
-            let (rate, ready) = (machine.stage(), machine.ready(most_unstaged));
-            let (staged, report) =
-                (Staged { steps: machine.staged / 1000, rate }, |ready| Report::new(height, ready, 0));
-            let (staged, report) = match machine.role {
-                _ if index == self.leader => {
-                    let (enacted_at, is_awaited) = (Some(self.enacted_at), self.is_awaited);
-                    let next = Next { height, enacted_at, is_awaited, can_be_staged: machine.stages() };
-                    self.reports.set_own(next, ready, staged, None);
-                    continue;
-                }
-                Role::Late => {
-                    late.push((index, report(ready), staged));
-                    continue;
-                }
-                Role::Honest | Role::Away => (staged, Some(report(ready))),
-                Role::LyingBehind => (Staged::BEHIND, None),
-                Role::LyingLow => (Staged { steps: 0, rate: 1 }, Some(report(0))),
-                Role::LyingHigh => (Staged { steps: u32::MAX, rate: u32::MAX }, Some(report(u32::MAX))),
-            };
-            self.reports.hear_staged(key(index), staged);
-            report.inspect(|report| self.reports.hear(key(index), report));
-        }
+        let (late, prompt): (Vec<_>, Vec<_>) =
+            leader_first.partition(|index| self.machines[*index].role == Role::Late && *index != self.leader);
+        prompt.into_iter().for_each(|index| self.hear(index));
 
-        let Plan::Steps(steps) = self.reports.plan(self.failed) else {
-            panic!("nobody has named a position")
-        };
+        let steps = self.steps_of(self.reports.plan(self.failed, waiting.into()));
         let steps = if std::mem::take(&mut self.is_withheld) { 0 } else { steps };
         let (steps, waiting) = if stays_empty(self.lag) { (0, 0) } else { (steps, waiting) };
         let leader = &self.machines[self.leader];
         let allowed = fuse(&params()) - leader.sweep(steps).min(sweep_fuse(&params()));
         let mut batches = (UNTIMED_CALLS..waiting.min(full)).step_by(16);
         let calls = batches.find(|&run| leader.running(run) >= allowed).unwrap_or(waiting.min(full));
-        self.reports.committed(height, steps, true, None);
+        let end = (steps > 0).then(|| self.at(steps));
+        self.reports.committed(height, (steps, end.as_ref()), true, None);
         let held_by = match self.reports.limiter() {
             Some(Limiter::Slow(it) | Limiter::CatchingUp(it)) => (0..).find(|&index| key(index) == it),
             _ => None,
         };
-        for (index, report, staged) in late {
-            self.reports.hear_staged(key(index), staged);
-            self.reports.hear(key(index), &report);
-        }
+        late.into_iter().for_each(|index| self.hear(index));
+        let (count, follow_h) = (calls.into(), height >= self.enacted_at);
+        self.reports.set_calls(Calls { count, weight: count, limit: full.into(), follow_h });
+        let turns = steps.min(self.turns.saturating_sub(self.cursor));
+        let part = self.ledger.map_or(0, |all| 1000 * (steps - turns) / (all - self.turns));
+        self.cursor += steps;
 
         let mut draw = || {
             self.draws += 1;
             u32::from(Hash::of(&self.draws.to_le_bytes()).0[0])
         };
-        let times = self.machines.iter_mut().map(|it| (it.role, it.run(height, (steps, calls), &mut draw)));
+        let times = self
+            .machines
+            .iter_mut()
+            .map(|it| (it.role, it.run(height, [steps, turns, part, calls], &mut draw)));
         let honest = times.filter(|(role, _)| !matches!(role, Role::LyingLow | Role::LyingHigh));
         let slowest = honest.map(|(_, time)| time).max().unwrap();
         let absent = || self.machines.iter().filter(|it| it.is_absent());

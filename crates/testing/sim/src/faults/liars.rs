@@ -10,7 +10,8 @@ use stepwise_consensus::{
     hooks::{rewrite_sent, roll_call},
 };
 
-use stepwise_producer::pace::{Capacity, MAX_STEPS, Report, Staged, Update};
+use stepwise_engine::Kept;
+use stepwise_producer::pace::{Capacity, MAX_STEPS, Report, Saved, Staged, Update};
 use stepwise_types::{Block, Hash, Position, Seal, due::Due, encode, governance::Message};
 
 /// How the node's sync link marks an answer.
@@ -153,6 +154,17 @@ fn false_report(world: &World, report: &[u8]) -> Bytes {
             let lies = [Position::default(), truth, odd, Position::HIGHEST];
             let lie = lies[world.below(lies.len())].clone();
             return Update::Reach(lie, world.pick(&[0, splice, u32::MAX])).encode().into();
+        }
+        Update::Saved(truth) => {
+            let Saved { kept, rate, levelling_rate } = truth;
+            let lie = |truth: Position| match world.scenario.has_idle_liars {
+                true => Position::default(),
+                false => [Position::default(), truth, Position::HIGHEST][world.below(3)].clone(),
+            };
+            let kept = Kept { reach: lie(kept.reach), but_for_turns: lie(kept.but_for_turns) };
+            let [rate, levelling_rate] =
+                [rate, levelling_rate].map(|truth| world.pick(&[0, truth, u32::MAX]));
+            return Update::Saved(Saved { kept, rate, levelling_rate }).encode().into();
         }
         Update::Report(report) => report,
     };

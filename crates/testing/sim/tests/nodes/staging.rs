@@ -274,7 +274,7 @@ fn a_returning_validator_is_level_within_its_downtime_and_ten_blocks_while_the_m
 }
 
 #[test]
-fn a_validator_that_was_down_across_h_costs_no_pace_and_catches_up_in_time() {
+fn a_validator_that_was_down_across_h_replays_within_its_budget_and_catches_up_in_time() {
     simulate_unprepared(
         genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT),
         Protocol::newest(),
@@ -288,8 +288,10 @@ fn a_validator_that_was_down_across_h_costs_no_pace_and_catches_up_in_time() {
             cluster.reach(enactment + 5, &[0, 1, 2]).await;
             cluster.start(3).await;
             model(cluster, 3, 100);
-            catches_up(cluster, 7, enactment).await;
-            assert_full_speed(cluster, enactment + 1..enactment + 5);
+            fits_with_wait(catches_up(cluster, 7, enactment).await);
+            // It converts nine in half its budget.
+            let steps = Vec::from_iter((1..5).map(|age| steps_of(cluster, enactment + age)));
+            assert!(steps.iter().all(|steps| *steps >= 8), "{steps:?}");
         },
     );
 }

@@ -19,6 +19,7 @@ mod job;
 mod level;
 mod merge;
 mod piece;
+mod reach;
 mod retry;
 mod saved;
 mod stretch;
@@ -29,6 +30,7 @@ pub use cached::CacheRoom;
 pub(crate) use census::Census;
 pub use disk::Trouble;
 pub use early::Tried;
+pub use reach::Kept;
 pub(crate) use table::{Adopted, Table};
 
 use crate::{Fault, State, System, migration::unit::Units};
@@ -40,7 +42,7 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
 };
 use stepwise_state::{Base, Range, Store, Tree};
-use stepwise_types::{Height, Leg, Phase, Position, api::StagedWork};
+use stepwise_types::{Height, Phase, api::StagedWork};
 use table::Terms;
 use work::Work;
 
@@ -386,53 +388,10 @@ impl Stager {
         look().unwrap_or_default()
     }
 
-    /// The position up to which it has done all that a stager can for the blocks after `state`, if the next one has a
-    /// migration. [`crate::Draft::adopt_to`] stops before the rest.
-    pub fn reach(&self, state: &State) -> Option<Position> {
-        self.reach_of(&self.0.shelf.published, state, false)
-    }
-
-    /// The same for the work that a restart would leave it.
-    pub fn saved_reach(&self, state: &State) -> Option<Position> {
-        self.reach(state).min(self.reach_of(&self.0.shelf.saved, state, false))
-    }
-
-    /// The same for the saved work that is so nearly level with `state` that the next block hardly reads to adopt it, or
-    /// [soon will be](Self::set_levelled_soon). This is what a validator reports.
-    pub fn level_reach(&self, state: &State) -> Option<Position> {
-        let Shelf { published, saved, .. } = &self.0.shelf;
-        self.reach_of(published, state, true).min(self.reach_of(saved, state, false))
-    }
-
     /// Whether its next piece brings work level that the block after `state` could adopt.
     pub fn must_level(&self, state: &State) -> bool {
         state.next_system().is_ok_and(|system| system.open_migration().is_some())
             && !self.0.shelf.published.load().due(state.height(), 0).is_empty()
-    }
-
-    fn reach_of(&self, table: &ArcSwap<Table>, state: &State, is_level: bool) -> Option<Position> {
-        let (system, step_weight) = (state.next_system().ok()?, state.params().step_weight);
-        system.open_migration()?;
-        let system = state.with_giants(system).ok()?;
-        let migration = system.open_migration()?;
-        if !system.can_be_staged(step_weight) {
-            return Some(migration.on_leg(Leg::Done, 0));
-        }
-        let units =
-            Units { conversion: &state.conversion_of(migration).ok()?, step_weight, give_way: &|| () };
-        let table = Some(table.load_full()).filter(|table| table.terms == Terms::of(&system, step_weight));
-        let table = table.filter(|table| table.seal().check().is_ok());
-        let still = self.0.levelled_soon.load(Relaxed).into();
-        let level = |table: Arc<Table>| table.nearly_level(units.unit(), state, migration, still).into();
-        let table = if is_level { table.map(level) } else { table };
-        let frontier = Frontier::of(
-            &table.unwrap_or_default(),
-            state.tree(),
-            (migration, system.rules()),
-            units,
-            u64::MAX,
-        );
-        frontier.ok()?.position(state.tree(), migration, units).ok()
     }
 
     /// As [`Self::staged`], inside a block. It may stop counting at `enough` steps.

@@ -47,10 +47,16 @@ struct JobNote {
     turns: Vec<TurnNote>,
 }
 
+impl Stretch {
+    pub fn can_be_saved(&self) -> bool {
+        self.cell_bytes() <= MOST_CELL_BYTES
+    }
+}
+
 impl Table {
     /// The stretches that a save includes.
     pub(super) fn saved_stretches(&self) -> impl Iterator<Item = &Arc<Stretch>> {
-        self.stretches.iter().filter(|it| it.cell_bytes() <= MOST_CELL_BYTES)
+        self.stretches.iter().filter(|it| it.can_be_saved())
     }
 
     /// Makes it durable, and gives the size of the index. Its turns are those of the accounts in `tree`.

@@ -187,6 +187,29 @@ fn what_is_reported_in_a_migration_is_there_after_a_power_cut() {
 }
 
 #[test]
+fn what_is_kept_before_h_is_all_but_the_turns_of_large_accounts() {
+    for runtime in ["marrow-v2", "marrow-v3"] {
+        let mut follower = Follower::at_upload(runtime, &accounts(2000, 5000), 1, 8);
+        assert_eq!(follower.stager.kept(&follower.chain.state), Some(Default::default()));
+        follower.stage_all();
+        let kept = follower.stager.kept(&follower.chain.state).unwrap();
+        assert_eq!((kept.but_for_turns.leg, &kept.reach), (stepwise_types::Leg::Done, &Default::default()));
+        follower.restart(Some(1), &[]);
+        assert_eq!(follower.stager.kept(&follower.chain.state), Some(kept.clone()));
+
+        follower.approach();
+        follower.stage_all();
+        assert_eq!(follower.stager.kept(&follower.chain.state).unwrap().reach, kept.but_for_turns);
+        let steps_with = |turns| {
+            let mut draft = follower.chain.state.draft().unwrap().adopting(&follower.stager);
+            draft.adopt_with_turns(&kept.but_for_turns, u32::MAX, turns).unwrap();
+            draft.steps()
+        };
+        assert_eq!(steps_with(1) < steps_with(u32::MAX), runtime == "marrow-v3");
+    }
+}
+
+#[test]
 fn a_damaged_file_costs_only_the_work_in_it() {
     for restarts in [false, true] {
         let mut follower = Follower::at_upload("marrow-v2", &accounts(6000, 0), 1, 8);

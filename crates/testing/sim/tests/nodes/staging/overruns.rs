@@ -170,24 +170,32 @@ fn restart_with_a_starved_stager(check_longest: fn(Duration)) {
 /// One step takes node 3 nine tenths of its budget, and its commit a quarter.
 #[test]
 fn very_dear_steps_that_a_validator_missed_fit_its_budget_and_it_catches_up() {
-    miss_dear_steps(drop);
+    miss_dear_steps(4, fits_with_wait);
 }
 
 #[test]
-#[should_panic(expected = "known issue: lost-staging")]
-fn known_issue_a_very_dear_step_that_a_validator_could_not_stage_fits_its_budget() {
-    miss_dear_steps(fits_with_wait);
+fn a_validator_that_stays_away_does_not_stop_very_dear_steps() {
+    miss_dear_steps(20, drop);
 }
 
-fn miss_dear_steps(check_longest: fn(Duration)) {
+/// The cursor waits for it only until the schedule starts.
+#[test]
+#[should_panic(expected = "known issue: lost-staging")]
+fn known_issue_a_very_dear_step_that_a_validator_could_not_stage_fits_its_budget() {
+    miss_dear_steps(20, fits_with_wait);
+}
+
+fn miss_dear_steps(absence: u32, check_longest: fn(Duration)) {
     let genesis = genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT);
     simulate_unprepared(genesis, Protocol::newest(), 4, 31, async |cluster| {
         make_steps_dear(cluster, 1800);
         let enactment = cluster.upgrade_at_full_pace().await;
         cluster.reach(enactment - 2, ALL).await;
-        isolate(cluster, 4).await;
-        check_longest(catches_up(cluster, 4, enactment).await);
-        assert!(steps_of(cluster, enactment + 1) > 1 && cluster.node(3).work(enactment + 1).is_some());
+        isolate(cluster, absence.into()).await;
+        let missed = (enactment..=cluster.held(0)).map(|height| steps_of(cluster, height)).sum::<u32>();
+        assert!(missed >= absence.saturating_sub(12) / 3, "{missed} steps");
+        check_longest(catches_up(cluster, absence, enactment).await);
+        assert!(steps_of(cluster, cluster.held(0)) > 1 && cluster.node(3).work(enactment + 1).is_some());
     });
 }
 
