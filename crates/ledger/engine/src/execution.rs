@@ -59,6 +59,9 @@ impl<'a> Execution<'a> {
         let mut calls = Calls::new(logic, stored, parent.params(), block, room)?;
         calls.tally.write_list = WriteList::of(&stage.system);
         calls.watch = Watch::new(parent, &stage.system)?;
+        if stored.conversion.is_none() && stage.system.pending.as_ref().is_some_and(|it| it.code_stored) {
+            calls.ledger.reach.reads = Some(crate::Reads::of(stored.tree));
+        }
         Ok(Self {
             parent,
             governance: parent.next_governance(),
@@ -214,6 +217,7 @@ impl<'a> Execution<'a> {
         if system.rules().lists_writes_in_correction {
             WriteList::record(calls.tally.write_list.take(), &mut changes, self.stored.tree, &system)?;
         }
+        *parent.reads.lock() = calls.ledger.reach.reads.take();
         let Stored { tree: swept, conversion, step_weight, .. } = self.stored;
         let of_receipts = || (receipts_hash(&receipts), parent.recent.after(height, &receipts));
         let with_ids = if usage.payment_ids > 0 { &body.transactions[..] } else { &[] };

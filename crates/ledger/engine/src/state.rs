@@ -13,9 +13,11 @@ use crate::{
     migration::fold::{KnownGiants, Obstacle},
     migration::way_back::inverse_of,
     queries::privacy::Guard,
+    reads::Reads,
     records::{self, Changes},
 };
 use bytes::Bytes;
+use parking_lot::Mutex;
 use std::sync::Arc;
 use stepwise_state::{Range, Tree};
 use stepwise_types::{
@@ -44,6 +46,7 @@ pub struct State {
     pub(crate) long_lives: LongLives,
     pub(crate) payment_ids: PaymentIds,
     pub(crate) giants: Arc<KnownGiants>,
+    pub(crate) reads: Arc<Mutex<Option<Reads>>>,
 }
 
 impl State {
@@ -160,6 +163,7 @@ impl State {
             header: Arc::new(header),
             recent: Arc::new(recent),
             giants: Arc::default(),
+            reads: Arc::default(),
         })
     }
 
@@ -187,6 +191,7 @@ impl State {
             long_lives,
             payment_ids,
             giants,
+            reads: Arc::default(),
         })
     }
 
@@ -213,6 +218,7 @@ impl State {
             long_lives,
             payment_ids: PaymentIds::after(payment_keys),
             giants: Arc::default(),
+            reads: Arc::default(),
             ..self.clone()
         })
     }

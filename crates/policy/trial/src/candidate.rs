@@ -123,7 +123,7 @@ impl Candidate {
 
     pub fn worker(&self) -> Result<Worker<'_>, Fault> {
         let converter = self.conversion.as_ref().map(Conversion::converter).transpose()?;
-        Ok(Worker { candidate: self, converter, readers: None, weight: 0 })
+        Ok(Worker { candidate: self, converter, readers: None, weight: 0, weight_ahead: 0 })
     }
 
     /// The undeclared differences between some items of an account and their conversion.
@@ -136,7 +136,8 @@ impl Candidate {
         self.differences(account, [&records(old)?, &records(new)?], extent)
     }
 
-    fn differences(
+    /// The same for their records.
+    pub fn differences(
         &self,
         account: &str,
         [old, new]: [&[Record]; 2],
@@ -215,6 +216,8 @@ pub struct Worker<'a> {
     readers: Option<([Instance; 2], Recount)>,
     /// The work so far.
     pub weight: u64,
+    /// The part of it that was done for a block's later calls.
+    pub weight_ahead: u64,
 }
 
 impl Worker<'_> {
@@ -226,19 +229,26 @@ impl Worker<'_> {
     /// Tries whole accounts. Those that do not convert in a run are tried alone, which tells why.
     pub fn try_run(&mut self, old: &AccountRun, step: &mut Step) -> Result<(), Fault> {
         let (candidate, mut alone) = (self.candidate, Vec::from_iter(0..old.len()));
-        if let Some(converter) = self.converter.as_mut().filter(|_| candidate.undone.is_none()) {
-            let (weight, new) = converter.convert_accounts(old)?;
-            self.weight += weight + ITEM_WEIGHT * old.items();
+        if candidate.undone.is_none()
+            && let Some(new) = self.convert_run(old)?
+        {
             alone = candidate.check([old, &new], &mut step.findings)?;
         }
         for account in alone {
-            let copy = |(_, key, value): (_, &[u8], _)| (key.to_vec(), Bytes::copy_from_slice(value));
             let id = old.header(account)?.account()?.0;
-            let problems = self.try_items(id, &Vec::from_iter(old.stored(account).map(copy)))?;
+            let problems = self.try_items(id, &copied(old, account))?;
             step.findings.extend(problems.into_iter().map(|it| candidate.finding_in(id, it)));
         }
         step.items += old.items();
         Ok(())
+    }
+
+    /// The conversion of some accounts, unless the layout stays. What fails keeps its old layout.
+    pub fn convert_run(&mut self, old: &AccountRun) -> Result<Option<AccountRun>, Fault> {
+        let Some(converter) = &mut self.converter else { return Ok(None) };
+        let (weight, new) = converter.convert_accounts(old)?;
+        self.weight += weight + ITEM_WEIGHT * old.items();
+        Ok(Some(new))
     }
 
     /// If they are converted forward, `old` must be a whole account.
@@ -362,6 +372,18 @@ pub fn item((key, value): &Stored) -> Result<Item<'_>, Fault> {
 
 pub fn records(items: &[Stored]) -> Result<Vec<Record<'_>>, Fault> {
     items.iter().map(|it| item(it).map(record)).collect()
+}
+
+/// The items of one account of a run.
+pub fn copied(run: &AccountRun, account: usize) -> Vec<Stored> {
+    run.stored(account).map(|(_, key, value)| (key.to_vec(), Bytes::copy_from_slice(value))).collect()
+}
+
+/// Its records.
+pub fn records_in(run: &AccountRun, account: usize) -> Result<Vec<Record<'_>>, Fault> {
+    let mut records = Vec::with_capacity(run.stored(account).size_hint().0);
+    run.account(account).try_for_each(|item| item.map(|item| records.push(record(item))))?;
+    Ok(records)
 }
 
 fn record(item: Item<'_>) -> Record<'_> {

@@ -4,7 +4,9 @@
 //! and under the candidate. Both compare by the schema's declarations, as `rehearse` and `verify` do, and both throw
 //! away all that they convert. The work comes in short pieces, and the caller chooses when each one runs.
 
+mod account;
 mod candidate;
+mod converted;
 mod count;
 mod folded;
 mod fork;
@@ -16,6 +18,7 @@ mod scan;
 mod shadow;
 mod shadows;
 mod undone;
+mod view;
 
 pub use log::Log;
 pub use repair::objection_to_repair;

@@ -11,13 +11,15 @@
 
 use crate::{
     candidate::{Candidate, Code, FAILS, Worker, record_in_words},
+    converted::Excerpt,
     count::Counted,
-    fork::{Bodies, Fork, Stopped, SubKey, View},
+    fork::{Fork, Stopped},
+    view::View,
 };
-use bytes::Bytes;
-use std::collections::{BTreeMap, BTreeSet};
+use foldhash::fast::RandomState;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use stepwise_engine::{
-    DUE_KIND, Fault, Inverse, Reverter, State,
+    DUE_KIND, Fault, Inverse, Reads, Reverter, State,
     registers::{Counter, Effects},
 };
 use stepwise_inspect::{Item, Problem, accepts_in_call, changed_outcome};
@@ -27,7 +29,7 @@ use stepwise_types::{
     postings::{Origin, Postings},
     reason::Reason,
 };
-use stepwise_vm::{Failure, Instance, Signer, Stop, Writes};
+use stepwise_vm::{Failure, Instance, Place, Signer, Stop, Writes};
 
 /// About what one step weighs.
 pub const STEP_WEIGHT: u64 = 10_000_000;
@@ -61,7 +63,7 @@ pub struct Shadow {
     chain_id: Hash,
     checks_totals: bool,
     /// What each member's conversions for each kind may still weigh. The schedules count as one more member.
-    shares: BTreeMap<(Option<PublicKey>, usize), i64>,
+    shares: HashMap<(Option<PublicKey>, usize), i64, RandomState>,
     /// Whether its calls run on another state than the block's parent.
     pub is_displaced: bool,
     /// In a further pass, the places of the only calls to compare.
@@ -172,15 +174,17 @@ impl Shadow {
             calls.push(Numbered { call, kind, earlier: kinds[kind] });
             kinds[kind] += 1;
         }
+        let is_parent = parent.height() + 1 == header.height;
+        let reads = if is_parent { parent.take_reads() } else { Reads::default() };
         Self {
-            fork: Fork::new(parent.tree().clone(), parent.system().layout, block),
-            is_displaced: parent.height() + 1 != header.height && !calls.is_empty(),
+            fork: Fork::new(parent.tree().clone(), parent.system().layout, block, reads.into()),
+            is_displaced: !is_parent && !calls.is_empty(),
             calls,
             kinds,
             next: 0,
             chain_id: *parent.chain_id(),
             checks_totals: parent.rules().checks_totals,
-            shares: BTreeMap::new(),
+            shares: HashMap::default(),
             only: None,
             is_hurried: false,
             waiting: BTreeSet::new(),
@@ -193,7 +197,7 @@ impl Shadow {
     }
 
     pub fn parent(&self) -> &stepwise_state::Tree {
-        self.fork.parent()
+        &self.fork.parent.tree
     }
 
     pub fn is_first_pass(&self) -> bool {
@@ -219,7 +223,7 @@ impl Shadow {
         Some(Self {
             fork: self.fork.afresh(),
             next: 0,
-            shares: BTreeMap::new(),
+            shares: HashMap::default(),
             only: Some(only),
             is_hurried: false,
             ..self
@@ -228,6 +232,10 @@ impl Shadow {
 
     /// Repeats calls of about this `weight`.
     pub fn step(&mut self, candidate: &Candidate, weight: u64) -> Result<Repeated, Fault> {
+        if !self.has_begun() {
+            self.fork.begin()?;
+        }
+        self.fork.converts_ahead = !self.is_hurried;
         let calls = std::mem::take(&mut self.calls);
         let repeated = self.repeat(&calls, candidate, weight);
         self.calls = calls;
@@ -261,11 +269,11 @@ impl Shadow {
             let is_due = self.only.as_ref().is_none_or(|only| only.contains(&place));
             let stride = self.kinds[*kind].div_ceil(HURRIED_CALLS);
             let is_put_off = self.is_hurried && !earlier.is_multiple_of(stride);
-            let (payer, start) = ((call.member(), *kind), worker.weight);
+            let (payer, start) = ((call.member(), *kind), worker.weight - worker.weight_ahead);
             let share =
                 self.shares.get(&payer).unwrap_or(&(SIGNER_WEIGHT as i64)) + SIGNER_WEIGHT_PER_CALL as i64;
             let compared = self.compare(&mut worker, &mut runners, call, is_due && !is_put_off && share > 0);
-            self.shares.insert(payer, share - (worker.weight - start) as i64);
+            self.shares.insert(payer, share - (worker.weight - worker.weight_ahead - start) as i64);
             repeated.retried += u64::from(is_due && !self.is_first_pass());
             let problems = match compared {
                 Err(Stopped::Fault(fault)) => return Err(fault),
@@ -327,7 +335,12 @@ impl Shadow {
         let candidate = worker.candidate;
         let is_retired = call.is_retired_by(&candidate.new);
         let is_tried = is_affordable && candidate.undone.is_none() && !is_retired;
-        let tried = is_tried.then(|| self.try_candidate(worker, new, call, &was));
+        let is = is_tried.then(|| new.run(call, &mut View::new(&mut self.fork, Some(worker))));
+        let tried = match is {
+            Some(Ok(ref is)) => Some(self.prepare_comparison(worker, &was, is)),
+            Some(Err(stopped)) => Some(Err(stopped)),
+            None => None,
+        };
         if let Ok(writes) = &was {
             self.fork.write(worker, writes)?;
             self.fork.books.keep(&old.effects);
@@ -344,67 +357,80 @@ impl Shadow {
         let Some(tried) = tried else {
             return Ok(if is_retired { Compared::Exempt } else { Compared::Unaffordable });
         };
-        let written = match tried? {
-            Ok(written) => written,
+        let Tried { writes, places, before } = match tried? {
+            Ok(tried) => tried,
             Err(outcome) => return Ok(Compared::With(vec![outcome])),
         };
         let mut found = Vec::new();
-        for Written { account, keys, bodies } in written {
-            let mut problems = Vec::new();
-            let all = self.fork.convert(worker, &account, &keys, Some(&mut problems))?;
-            let wanted = keys.iter().filter_map(|key| all.get_key_value(key));
-            let expected = if candidate.folds() { items(all) } else { items(wanted) };
+        for (places, before) in by_account(&places).zip(&before) {
+            let (account, mut problems) = (&places[0].account, Vec::new());
+            let after = self.fork.converted(worker, places, Some(&mut problems))?;
             if let Some(upgrade) = candidate.upgrade.as_ref() {
-                problems.extend(upgrade.new_description().diverging(&account, &expected, &items(&bodies)));
+                let left = overlaid(before.records()?, writes.iter().filter(|it| it.0.account == *account));
+                problems.extend(upgrade.new_description().diverging(account, &after.records()?, &left));
             }
-            found.extend(problems.into_iter().map(|it| within(&account, it)));
+            found.extend(problems.into_iter().map(|it| within(account, it)));
         }
         Ok(Compared::With(found))
     }
 
-    /// What the candidate leaves in the records that either module writes, or how its outcome differs.
-    fn try_candidate(
+    /// What the candidate's writes are held against, before the fork takes the running code's. Or else how its outcome differs.
+    fn prepare_comparison<'a>(
         &mut self,
         worker: &mut Worker,
-        new: &mut Runner,
-        call: &Call,
-        was: &Result<Writes, Failure>,
-    ) -> Result<Result<Vec<Written>, Problem>, Stopped> {
-        let is = new.run(call, &mut View::new(&mut self.fork, Some(worker)))?;
-        let errors = [was, &is].map(|it| it.as_ref().err().map(Failure::to_string));
+        was: &'a Ran,
+        is: &'a Ran,
+    ) -> Result<Result<Tried<'a>, Problem>, Stopped> {
+        let errors = [was, is].map(|it| it.as_ref().err().map(Failure::to_string));
         if let Some(problem) = changed_outcome(errors[0].as_deref(), errors[1].as_deref()) {
             return Ok(Err(problem));
         }
-        let mut places = Vec::from_iter(was.iter().chain(&is).flatten().map(|(place, _)| place));
+        let mut places = Vec::from_iter(was.iter().chain(is).flatten().map(|(place, _)| place));
         places.sort_unstable();
         places.dedup();
-        let mut written = Vec::new();
-        for own in places.chunk_by(|one, other| one.account == other.account) {
-            let (account, keys) =
-                (own[0].account.clone(), Vec::from_iter(own.iter().map(|it| it.entry.clone())));
-            written.push(Written { bodies: self.fork.converted(worker, &account, &keys)?, account, keys });
-        }
-        for (place, body) in is.into_iter().flatten() {
-            let own = written.partition_point(|it| it.account < place.account);
-            match body {
-                Some(body) => written[own].bodies.insert(place.entry, body.into()),
-                None => written[own].bodies.remove(&place.entry),
-            };
-        }
-        Ok(Ok(written))
+        let before = by_account(&places).map(|own| self.fork.converted(worker, own, None));
+        let before = before.collect::<Result<_, _>>()?;
+        Ok(Ok(Tried { writes: is.as_deref().unwrap_or_default(), places, before }))
     }
 }
 
-/// The keys that either module wrote in an account, and the candidate's records after its call.
-struct Written {
-    account: String,
-    keys: Vec<SubKey>,
-    bodies: Bodies,
+/// A call that has ended alike under both modules.
+struct Tried<'a> {
+    /// The candidate's.
+    writes: &'a [(Place, Option<Vec<u8>>)],
+    /// Those that either module writes, in order.
+    places: Vec<&'a Place>,
+    /// For each of their accounts, what the candidate would have read before the call.
+    before: Vec<Excerpt<'a>>,
+}
+
+/// A call's writes under one module, or its failure.
+type Ran = Result<Writes, Failure>;
+
+fn by_account<'a, 'p>(places: &'a [&'p Place]) -> impl Iterator<Item = &'a [&'p Place]> {
+    places.chunk_by(|one, other| one.account == other.account)
+}
+
+/// Some sorted `records` of an account, after these `writes` to it.
+fn overlaid<'a>(
+    mut records: Vec<Item<'a>>,
+    writes: impl Iterator<Item = &'a (Place, Option<Vec<u8>>)>,
+) -> Vec<Item<'a>> {
+    for (place, body) in writes {
+        let key = place.entry.as_deref();
+        match (records.binary_search_by_key(&key, |it| it.key), body) {
+            (Ok(at), Some(body)) => records[at].body = body,
+            (Err(at), Some(body)) => records.insert(at, Item { key, body }),
+            (Ok(at), None) => _ = records.remove(at),
+            (Err(_), None) => {}
+        }
+    }
+    records
 }
 
 impl Runner {
     /// Runs a call with the host's checks, as a block would.
-    fn run(&mut self, call: &Call, view: &mut View) -> Result<Result<Writes, Failure>, Stopped> {
+    fn run(&mut self, call: &Call, view: &mut View) -> Result<Ran, Stopped> {
         let (signer, runtime) =
             (call.member().map_or(Signer::Schedule, Signer::Member), self.instance.runtime().clone());
         let ran = self
@@ -433,10 +459,6 @@ fn stopped(stop: Stop, view: &mut View) -> Stopped {
         Stop::Aborted => view.stopped.take().expect("only the view stops a call"),
         Stop::Fault(fault) => fault.into(),
     }
-}
-
-fn items<'a>(bodies: impl IntoIterator<Item = (&'a SubKey, &'a Bytes)>) -> Vec<Item<'a>> {
-    bodies.into_iter().map(|(key, body)| Item { key: key.as_deref(), body }).collect()
 }
 
 fn within(account: &str, problem: Problem) -> Problem {

@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 use stepwise_engine::DueShare;
 use stepwise_fixtures::ledger::{Account, Chain, accounts, code, place_hold, release_hold, transfer};
 use stepwise_fixtures::tally::{self, BY_OWNER, POSITION, Tally};
+use stepwise_state::Range;
 use stepwise_trial::{
     Log, Trial,
     notice::{self, Report},
@@ -145,6 +146,64 @@ fn a_bad_item_that_is_written_after_the_full_trial_is_found_with_its_call() {
     assert_eq!(trial.log().objection(), None);
     shadow(&mut trial, &mut chain, &[transfer("a0", "a1", 1)]);
     assert_eq!(kinds(&trial), ["conversion-fails"]);
+}
+
+/// The coverage and the findings of the last block, which must be the same with what that block has read and without.
+fn shadowed_both_ways(chain: &Chain) -> Trial {
+    let (block, _, parent) = chain.history.last().unwrap();
+    let [first, second] = [(); 2].map(|()| {
+        let mut trial = new_trial(chain);
+        // Only the first gets the block's reads.
+        trial.shadow(parent, block.clone(), &Default::default());
+        finish(&mut trial);
+        trial
+    });
+    assert_eq!((first.coverage(), &first.log().findings), (second.coverage(), &second.log().findings));
+    first
+}
+
+#[test]
+fn what_a_block_has_read_changes_no_finding() {
+    for (name, failures) in
+        [("marrow-v2", 0), ("marrow-v3", 0), ("faulty/marrow-v3-split", 0), ("faulty/marrow-v3-trap-one", 2)]
+    {
+        // More than are converted ahead at once, with up to a few pages of holds.
+        let account = |at: usize| (format!("a{at}"), 2 * MARK, vec![5; [0, 1, 3, 0, 150][at % 5]]);
+        let mut accounts = Vec::from_iter((0..200).map(account));
+        accounts[141].2[0] = MARK;
+        let mut chain = chain_before(name, &accounts);
+        assert_eq!(chain.decide(Action::BlockWeight(400_000_000)), None);
+        authorize(&mut chain, name, |terms| terms);
+        let mut calls = Vec::new();
+        for at in (0..200).step_by(2) {
+            calls.push(transfer(&format!("a{at}"), &format!("a{}", at + 1), 1));
+            calls.push(match at % 3 {
+                0 => place_hold("a2", 1000 - at, 7),
+                1 => release_hold("a2", 1004 - at),
+                _ => release_hold(&format!("a{at}"), 0),
+            });
+        }
+        calls.extend([place_hold("a0", 9, MARK), transfer("a1", "nobody", 1)]);
+        assert_eq!(chain.block(0, &calls).len(), calls.len());
+        let coverage = shadowed_both_ways(&chain).coverage();
+        assert_eq!((coverage.calls, coverage.findings), (calls.len() as u64, failures), "{name}");
+    }
+}
+
+#[test]
+fn a_block_keeps_its_reads_only_in_a_notice_and_for_its_own_parent() {
+    let mut chain = Chain::new(&accounts(3, 2));
+    chain.block(0, &[transfer("a0", "a1", 1)]);
+    assert_eq!(chain.history.last().unwrap().2.take_reads().headers().count(), 0);
+
+    authorize(&mut chain, "marrow-v2", |terms| terms);
+    chain.block(0, &[transfer("a0", "a1", 1), release_hold("a0", 1), place_hold("a0", 7, 1)]);
+    assert_eq!(chain.state.take_reads().headers().count(), 0);
+    let parent = &chain.history.last().unwrap().2;
+    let (reads, stored) = (parent.take_reads(), |range, key: &[u8]| parent.tree().get(range, key).unwrap());
+    assert_eq!((reads.headers().count(), reads.entries().count()), (2, 2));
+    assert!(reads.headers().all(|(key, value)| stored(Range::Headers, key).as_deref() == Some(value)));
+    assert!(reads.entries().all(|(key, value)| stored(Range::Entries, key).as_deref() == value));
 }
 
 #[test]

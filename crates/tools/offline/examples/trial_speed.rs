@@ -128,7 +128,8 @@ fn full_trial(trial: &mut Trial, state: &State) -> Result<()> {
         trial.took(piece.elapsed());
         (pieces, longest) = (pieces + 1, longest.max(piece.elapsed()));
     }
-    let (time, each) = (start.elapsed(), (processor_seconds()? - before) * 1e9 / trial.coverage().items as f64);
+    let (time, each) =
+        (start.elapsed(), (processor_seconds()? - before) * 1e9 / trial.coverage().items as f64);
     println!("full trial: {time:.2?}, {each:.0} core-ns an item, {pieces} pieces of up to {longest:.0?}");
     Ok(())
 }

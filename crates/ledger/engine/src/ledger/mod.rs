@@ -57,6 +57,8 @@ pub(crate) struct Touched {
     /// What a header weighed on average in the latest load, once there was one.
     usual_weight: Option<u64>,
     pub books: Books,
+    /// Present if they are kept. No migration may then be open, since a slot has only the converted value.
+    pub reads: Option<crate::Reads>,
 }
 
 impl<'a> Ledger<'a> {
@@ -105,6 +107,7 @@ impl<'a> Ledger<'a> {
         let mut weight = 0;
         for ((key, number), slot) in lacking.iter().zip(slots.into_iter().flatten()) {
             weight += slot.load_weight();
+            self.reach.reads.iter_mut().for_each(|reads| reads.add_entry(key, slot.value()));
             self.reach.account(*number).add(&key[ENTRY_PREFIX_BYTES..], slot);
         }
         Ok(weight)
@@ -163,6 +166,10 @@ impl Touched {
         self.accounts.truncate(end);
         (end..).zip(self.ids.drain(end..)).for_each(|(number, id)| self.numbers.remove(number, &id));
         let (count, weight) = loaded?;
+        if let Some(reads) = &mut self.reads {
+            let loaded = self.accounts[known..].iter_mut().map(|it| it.0.get_mut());
+            loaded.for_each(|account| reads.add_header(&account.key, account.header.value()));
+        }
         self.usual_weight = weight.checked_div(count as u64).or(self.usual_weight);
         Ok(weight)
     }

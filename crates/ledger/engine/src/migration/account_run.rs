@@ -113,6 +113,15 @@ impl AccountRun {
         Item::parse(Range::Headers, self.headers.key(account), self.headers.value(account))
     }
 
+    /// One account's first entry whose sub-key is not below this one.
+    pub fn entry_from(&self, account: usize, sub_key: &[u8]) -> Result<Option<Item<'_>>, Fault> {
+        let (entries, span) = (&self.entries, &self.spans[account]);
+        let at = entries.partition_point(span.clone(), |key| &key[ENTRY_PREFIX_BYTES..] < sub_key);
+        span.contains(&at)
+            .then(|| Item::parse(Range::Entries, entries.key(at), entries.value(at)))
+            .transpose()
+    }
+
     /// Whether every item of an account has this layout.
     #[inline]
     pub fn has_layout(&self, account: usize, layout: Layout) -> bool {
