@@ -45,7 +45,8 @@ pub enum Request {
         block: Arc<Block>,
         /// Its own seal, if it has one.
         seal: Option<Seal>,
-        /// Whether the node is replaying what it has missed.
+        /// Whether the node is replaying what it has missed. A validator then checks no member's signature, so a checked
+        /// seal must cover the header: its own, or a descendant's.
         catching_up: bool,
     },
 }

@@ -37,16 +37,28 @@ pub(crate) enum Task {
     Run {
         ahead: Ahead,
         block: Arc<Block>,
-        is_final: bool,
-        /// Whether the node is catching up, so that no slot lies between its blocks.
-        is_replay: bool,
-        /// Whether the budget of such a block has time left in which the stager can bring its work level.
+        occasion: Occasion,
+        /// Whether the budget of a replayed block has time left in which the stager can bring its work level.
         may_level: bool,
         unstaged: Unstaged,
     },
     Commit(Storing),
     Free(Vec<Fork>),
     Stage(State, Stager, Aim),
+}
+
+/// Why a node runs another's block.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Occasion {
+    /// It is not known to be final, and a vote may rest on the result.
+    Proposal,
+    Final,
+    /// It is final and the node is catching up, so no slot lies between its blocks.
+    Replay {
+        /// Whether the members' signatures are left to the quorum that sealed it. Each honest validator among those had
+        /// checked them, or knew that the block was final already.
+        trusts_seal: bool,
+    },
 }
 
 pub(crate) enum Outcome {
@@ -98,13 +110,15 @@ impl Job {
             Task::Prepare(ahead, unstaged) => ahead.prepare(unstaged, machine),
             Task::Build(ahead, offer, plan) => ahead.build(offer, &plan, machine),
             Task::Screen(ahead, screening, unstaged) => ahead.screen(screening, unstaged, machine),
-            Task::Run { ahead, is_replay: true, may_level: true, unstaged: Unstaged::Waits, .. }
-                if ahead.owes_levelling() =>
-            {
-                Ok(Outcome::Waits(ahead))
-            }
-            Task::Run { ahead, block, is_final, unstaged, .. } => {
-                ahead.run(&block, is_final, unstaged, machine)
+            Task::Run {
+                ahead,
+                occasion: Occasion::Replay { .. },
+                may_level: true,
+                unstaged: Unstaged::Waits,
+                ..
+            } if ahead.owes_levelling() => Ok(Outcome::Waits(ahead)),
+            Task::Run { ahead, block, occasion, unstaged, .. } => {
+                ahead.run(&block, occasion, unstaged, machine)
             }
             Task::Commit(storing) => Ok(storing.commit(machine)),
             Task::Free(forks) => {
@@ -187,7 +201,7 @@ impl Ahead {
     fn run(
         mut self,
         block: &Arc<Block>,
-        is_final: bool,
+        occasion: Occasion,
         unstaged: Unstaged,
         machine: &dyn Machine,
     ) -> Result<Outcome, Fault> {
@@ -195,7 +209,8 @@ impl Ahead {
         if !self.follow(block, unstaged, machine)? {
             return Ok(Outcome::Waits(self));
         }
-        let result = match self.execute(block, machine) {
+        let is_final = occasion != Occasion::Proposal;
+        let result = match self.execute(block, occasion, machine) {
             Ok(executed) => Ok(executed),
             // Every voter may meet the same in a proposal. If only this one does, it halts once the block is final.
             Err(ApplyError::Fault(fault)) if fault.may_be_bug() && !is_final => {
@@ -212,22 +227,31 @@ impl Ahead {
     }
 
     /// Signatures come last, so that cores which the calls leave idle can check them meanwhile.
-    fn execute(&mut self, block: &Arc<Block>, machine: &dyn Machine) -> Result<Executed, ApplyError> {
+    fn execute(
+        &mut self,
+        block: &Arc<Block>,
+        occasion: Occasion,
+        machine: &dyn Machine,
+    ) -> Result<Executed, ApplyError> {
         let calls = block.body.transactions.len() as u64;
-        let unchecked = Arc::new(Signatures::new(*self.draft.parent().chain_id(), block.clone()));
-        machine.foresee(&unchecked);
+        let trusted_seal = occasion == Occasion::Replay { trusts_seal: true };
+        let unchecked = (!trusted_seal)
+            .then(|| Arc::new(Signatures::new(*self.draft.parent().chain_id(), block.clone())))
+            .inspect(|unchecked| machine.foresee(unchecked));
         let start = machine.now();
         let applied = self.draft.apply_signed(block, || machine.charge(Effort::Calls(calls)));
         machine.charge(Effort::Roots(calls));
         let execution = machine.now().saturating_sub(start);
         let (is_signed, signatures) = timed(machine, || {
-            machine.charge(Effort::Signatures(calls));
-            unchecked.all_hold()
+            unchecked.is_none_or(|unchecked| {
+                machine.charge(Effort::Signatures(calls));
+                unchecked.all_hold()
+            })
         });
         if !is_signed && !matches!(applied, Err(ApplyError::Fault(Fault::Store(_)))) {
             return Err(ApplyError::Invalid("a transaction's signature does not hold".to_owned()));
         }
-        Ok(self.account(applied?, Work { signatures, execution, ..Work::default() }))
+        Ok(self.account(applied?, Work { signatures, execution, trusted_seal, ..Work::default() }))
     }
 
     /// Charges a block for the steps that it took.

@@ -29,6 +29,8 @@ pub struct Work {
     pub blew_fuse: bool,
     /// Whether it ran the block while catching up.
     pub catching_up: bool,
+    /// Whether it left the members' signatures to the quorum that sealed the block.
+    pub trusted_seal: bool,
 }
 
 impl Work {

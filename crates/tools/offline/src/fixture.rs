@@ -371,6 +371,15 @@ impl Chain {
         self.commit(proposal, true);
     }
 
+    /// A block in which no member has signed the last call, and which every validator seals.
+    pub fn block_with_forged_call(&mut self) {
+        let mut proposal = self.propose(Vec::new());
+        proposal.block.body.transactions.last_mut().unwrap().signature.0[0] ^= 1;
+        proposal.applied = self.state.draft().unwrap().result_of(&proposal.block).unwrap();
+        proposal.block.header = proposal.applied.state.header().clone();
+        self.commit(proposal, true);
+    }
+
     pub fn approvals(&self, action: Action) -> Vec<Message> {
         let sequence = self.state.system().ballots.sequence;
         let motion =

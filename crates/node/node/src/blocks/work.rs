@@ -120,8 +120,10 @@ impl WorkLog {
             log.work.pop_first();
         }
         let load = log.load;
-        // A block whose leader gives no hints has to do that work too.
-        log.gauge.record(height, load, work.total() - work.sweep + work.ahead, budget);
+        // A block whose leader gives no hints has to do their work too, and no live block is spared its signatures.
+        if !work.trusted_seal {
+            log.gauge.record(height, load, work.total() - work.sweep + work.ahead, budget);
+        }
         log.storing = None;
         drop(log);
         self.life.wake();

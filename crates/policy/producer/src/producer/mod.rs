@@ -31,6 +31,8 @@ pub struct Producer {
     reports: Reports,
     /// Whether it was founded with no validators, as in a rehearsal. It then waits for none, whichever a state names.
     is_alone: bool,
+    /// A follower is its owner's check on the validators, so it takes their word for no signature.
+    is_follower: bool,
     standing: Standing,
     fell_behind_at: Height,
     /// The latest height for which this node has seen a proposal with steps, and how many.
@@ -89,6 +91,7 @@ impl Producer {
             staging: None,
             reports: Reports::new(identity, genesis.validators.iter().map(|it| it.identity)),
             is_alone,
+            is_follower: identity.is_none(),
             standing: Standing::default(),
             fell_behind_at: 0,
             proposals: (0, 0),

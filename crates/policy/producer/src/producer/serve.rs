@@ -4,7 +4,7 @@ use super::{Preparing, Producer, Running};
 use crate::{
     Answer, Disagreement, Job, Offer, Output, Request, Ticket,
     ahead::{Ahead, Screening, Unstaged},
-    job::{Storing, Task},
+    job::{Occasion, Storing, Task},
     pace::{Calls, Plan, levelling_wait, stays_empty},
     staging::{Aim, Staging},
 };
@@ -127,14 +127,17 @@ impl Producer {
     }
 
     fn execute(&mut self, ticket: Ticket, block: Arc<Block>, request: Request) {
-        let (header, is_final) = (block.header.clone(), matches!(request, Request::Commit { .. }));
-        let is_replay = matches!(request, Request::Commit { catching_up: true, .. });
+        let occasion = match request {
+            Request::Commit { catching_up: true, .. } => Occasion::Replay { trusts_seal: !self.is_follower },
+            Request::Commit { .. } => Occasion::Final,
+            _ => Occasion::Proposal,
+        };
+        let header = block.header.clone();
         let may_level = self.waits.of(&header, self.now) < levelling_wait(self.last_total, &self.params);
         self.work_on(ticket, &header, request, |ahead, unstaged| Task::Run {
             ahead,
             block,
-            is_final,
-            is_replay,
+            occasion,
             may_level,
             unstaged,
         });

@@ -8,10 +8,10 @@ use std::{
     time::Duration,
 };
 use stepwise_engine::{Fault, Stager, State, item};
-use stepwise_fixtures::ledger::{Chain, RUNTIMES, code, transfer};
+use stepwise_fixtures::ledger::{Chain, RUNTIMES, code, transfer, validator};
 use stepwise_producer::{Answer, Commit, Event, Machine, Offer, Output, Producer, Request};
 use stepwise_state::Range;
-use stepwise_types::Genesis;
+use stepwise_types::{Block, Genesis, PublicKey};
 
 struct Idle;
 
@@ -139,4 +139,47 @@ fn only_a_final_block_halts_a_node_over_inconsistent_state() {
     assert!(ask(Request::Verify(empty)).iter().any(|it| matches!(it, Output::Answer(_, Answer::Ran(_)))));
     let outputs = ask(Request::Commit { block: signed, seal: None, catching_up: false });
     assert!(outputs.iter().any(|it| matches!(it, Output::Fault(Fault::Inconsistent(_)))));
+}
+
+/// What a new node makes of a block: that it holds, that it holds by its seal, or why it does not.
+fn verdict(chain: &Chain, identity: Option<PublicKey>, request: Request) -> String {
+    let mut producer = Producer::new(chain.state.genesis_document(), identity);
+    producer.settle(&Idle, Event::Start(chain.state.clone(), Stager::new(chain.store.clone())));
+    let verdict = producer.settle(&Idle, Event::Asked(0, request)).into_iter().find_map(|it| match it {
+        Output::Committed { work, .. } if work.trusted_seal => Some("sealed".to_owned()),
+        Output::Committed { .. } | Output::Answer(_, Answer::Ran(_)) => Some("holds".to_owned()),
+        Output::Answer(_, Answer::Invalid(why)) => Some(why),
+        _ => None,
+    });
+    verdict.unwrap()
+}
+
+#[test]
+fn only_a_validator_that_catches_up_leaves_signatures_to_the_seal() {
+    let mut chain = Chain::new(&[]);
+    let call = chain.sign(&transfer("one", "other", 1));
+    let signed = chain.propose(0, Vec::new(), vec![call]).block;
+    let mut altered = signed.clone();
+    altered.body.transactions[0].signature.0[0] ^= 1;
+    let header = chain.state.draft().unwrap().result_of(&altered).unwrap().state.header().clone();
+    let forged = Block { header, ..altered.clone() };
+    let [signed, altered, forged] = [signed, altered, forged].map(Arc::new);
+
+    let commit =
+        |block: &Arc<Block>, catching_up| Request::Commit { block: block.clone(), seal: None, catching_up };
+    let (validator, follower) = (Some(validator(0).public()), None);
+    for (identity, request, words) in [
+        (validator, commit(&signed, true), "sealed"),
+        (validator, commit(&forged, true), "sealed"),
+        // A header vouches for every byte of the signatures.
+        (validator, commit(&altered, true), "header"),
+        (validator, commit(&signed, false), "holds"),
+        (validator, commit(&forged, false), "signature"),
+        (validator, Request::Verify(forged.clone()), "signature"),
+        (follower, commit(&signed, true), "holds"),
+        (follower, commit(&forged, true), "signature"),
+    ] {
+        let verdict = verdict(&chain, identity, request);
+        assert!(verdict.contains(words), "{verdict}, and not {words}");
+    }
 }

@@ -308,6 +308,26 @@ async fn a_cent_that_all_validators_lose_is_caught() {
     assert_fails(&audit_from_genesis(&chain).await, &format!("block {} is sealed but wrong", enactment + 1));
 }
 
+/// A validator that catches up leaves signatures to the seal, and the audit must not.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forged_call_that_all_validators_seal_is_caught_before_and_in_a_migration() {
+    let enact = |chain: &mut Chain| {
+        chain.authorize(MARROW_V2);
+        chain.block(Vec::new());
+    };
+    for is_migrating in [false, true] {
+        let mut chain = Chain::new();
+        is_migrating.then(|| enact(&mut chain));
+        chain.block_with_forged_call();
+        let height = chain.state.height();
+        (!is_migrating).then(|| enact(&mut chain));
+        chain.sweep();
+        let audit = audit_from_genesis(&chain).await;
+        assert_fails(&audit, &format!("block {height} is sealed but wrong: "));
+        assert_fails(&audit, "signature does not hold");
+    }
+}
+
 /// If the engine's own sweep lost a cent, running it again would agree with the chain. Only the
 /// reference would differ, so this plants the difference there.
 #[test]
