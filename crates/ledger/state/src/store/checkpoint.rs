@@ -12,11 +12,13 @@ use super::{
     open_segments,
     owners::{Owners, Unused, hash_of},
     record::Location,
+    saved,
     segment::{self, Segment},
 };
 use crate::{Disk, DiskFile, Fault, Result, Unreadable};
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc32fast::Hasher;
+use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io, mem,
@@ -55,6 +57,8 @@ pub struct Unsynced {
     latest: Option<Arc<dyn DiskFile>>,
     /// The manifest of the latest commit, unless a checkpoint has taken it.
     newest: Option<Manifest>,
+    /// How the syncs of checkpoints have gone. It is held while one lasts.
+    syncs: Arc<Mutex<Result<()>>>,
 }
 
 /// Bytes that were written ahead of the commit that uses them.
@@ -88,7 +92,8 @@ impl Unsynced {
     /// That of a store whose latest commit is durable.
     pub fn after(manifest: &Manifest) -> Self {
         let (written, staged, checked, latest, newest) = Default::default();
-        Self { written, owners: Owners::after(manifest), staged, checked, latest, newest }
+        let syncs = Arc::new(Mutex::new(Ok(())));
+        Self { written, owners: Owners::after(manifest), staged, checked, latest, newest, syncs }
     }
 
     pub fn note(&mut self, file: &Arc<dyn DiskFile>, run: Run) {
@@ -203,9 +208,12 @@ impl Store {
         let has_new_files = !dirty.iter().all(|number| unsynced.owners.is_in_last_checkpoint(*number));
         let (staged, mut buffer) = (unsynced.staged_runs_of(&manifest), Vec::new());
         unsynced.owners.begin_checkpoint(&manifest);
+        let syncs = unsynced.syncs.clone();
         drop(unsynced);
 
-        disk.sync_files(&files)?;
+        let mut outcome = syncs.lock();
+        disk.sync_files(&files).map_err(Fault::from).inspect_err(|fault| *outcome = Err(fault.clone()))?;
+        drop(outcome);
         staged
             .iter()
             .filter(|run| !run.file.is_packed())
@@ -221,6 +229,12 @@ impl Store {
         let removable = unsynced.owners.take_removable();
         drop(unsynced);
         self.remove_segments(removable)
+    }
+
+    /// Fails if a checkpoint's sync has. A handle that is opened after such a failure is not told of it.
+    pub(super) fn check_syncs(&self) -> Result<()> {
+        let syncs = self.shared.unsynced.lock().syncs.clone();
+        syncs.lock().clone()
     }
 
     /// Notes a commit whose records are written, and which has left these segments `unused`.
@@ -299,7 +313,7 @@ pub fn remove_uncommitted(disk: &dyn Disk) -> Result<()> {
 /// The commit after the `durable` one, with the files that it has written to, if nothing of it is lost.
 ///
 /// A writer writes each run over itself. After a failed sync, Linux can keep bytes readable that it will never send to
-/// the device, and let later syncs succeed without them.
+/// the device, and let later syncs succeed without them. Saved work is durable already, and can be a whole ledger.
 fn whole_after(
     disk: &dyn Disk,
     durable: &Manifest,
@@ -318,7 +332,7 @@ fn whole_after(
     (!losses::recorded(disk).ok()?.iter().any(is_adopted)).then_some(())?;
     // A later commit may have removed a segment that has no run here, since an earlier checkpoint synced it.
     open_segments(disk, &manifest, false).ok()?;
-    let (mut files, mut buffer) = (Vec::new(), Vec::new());
+    let (mut files, mut buffer, saved) = (Vec::new(), Vec::new(), saved::durable_sizes(disk));
     for runs in runs.chunk_by(|(one, _), (other, _)| one.segment == other.segment) {
         let name = segment::file_name(runs[0].0.segment);
         let file = if is_writer { disk.open(&name) } else { disk.open_read_only(&name) }.ok()?;
@@ -326,7 +340,7 @@ fn whole_after(
             buffer.resize(file.size().ok()?.min(at.size.into()) as usize, 0);
             file.read_at(at.offset.into(), &mut buffer).ok()?;
             (buffer.len() == at.size as usize && crc32fast::hash(&buffer) == *checksum).then_some(())?;
-            if is_writer {
+            if is_writer && saved.get(&at.segment).is_none_or(|size| at.offset + at.size > *size) {
                 file.write_at(at.offset.into(), &buffer).ok()?;
             }
         }

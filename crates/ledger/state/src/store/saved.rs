@@ -180,6 +180,7 @@ impl Store {
         }
         disk.sync_files(&Vec::from_iter(grown.values().cloned()))
             .map_err(Fault::from)
+            .and_then(|()| self.check_syncs())
             .inspect_err(|fault| self.distrust(&all, &grown, fault))?;
         if grown.keys().any(|number| !earlier.contains_key(number)) {
             disk.sync()?;
@@ -356,6 +357,12 @@ impl Found {
     pub fn next_segment(&self) -> u32 {
         self.index.segments.keys().next_back().map_or(0, |number| number + 1)
     }
+}
+
+/// How much of each segment that a spool has made was durable when work was last saved in a folder.
+pub(super) fn durable_sizes(disk: &dyn Disk) -> BTreeMap<u32, u32> {
+    let segments = Index::load(disk).into_iter().flat_map(|(index, _)| index.segments);
+    segments.filter(|(_, it)| it.spooled.is_some()).map(|(number, it)| (number, it.size)).collect()
 }
 
 fn tops_of(tree: &Tree) -> Result<Tops> {

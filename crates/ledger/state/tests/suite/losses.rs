@@ -97,6 +97,41 @@ fn damage_to_the_state_is_called_so_beside_a_lost_staged_file() {
     assert!(matches!(store.audit(), Err(Fault::Damaged(_))));
 }
 
+#[test]
+fn a_start_writes_adopted_work_over_itself_only_if_that_was_not_saved() {
+    for is_saved in [false, true] {
+        let (disk, store) = new_store();
+        let (staged, files) = (stage(&store, 1), store.staged_files());
+        store.save(Vec::from_iter(is_saved.then(|| staged.clone())), b"note".to_vec()).unwrap();
+        store.commit_unsynced(&store.empty().overlaid(&staged.excerpt).unwrap(), b"block").unwrap();
+        drop((store, staged));
+        let versions = || Vec::from_iter(files.iter().map(|it| disk.open(it).unwrap().version().unwrap()));
+        let before = versions();
+        drop(Store::open(Arc::new(disk.clone())).unwrap());
+        assert!(!files.is_empty() && (versions() == before) == is_saved);
+
+        disk.crash(1);
+        let store = Store::open(Arc::new(disk)).unwrap();
+        assert_eq!(store.latest().1, b"block");
+        store.audit().unwrap();
+    }
+}
+
+#[test]
+fn work_whose_bytes_a_checkpoint_failed_to_sync_is_not_saved() {
+    let (disk, store) = new_store();
+    let staged = stage(&store, 1);
+    store.commit_unsynced(&store.empty().overlaid(&staged.excerpt).unwrap(), b"block").unwrap();
+    disk.fail_after(Some(0));
+    assert!(store.checkpoint().is_err());
+    disk.fail_after(None);
+    assert!(store.save(vec![staged], b"note".to_vec()).is_err());
+
+    drop(store);
+    drop(Store::open(Arc::new(disk.clone())).unwrap());
+    assert!(resumed(&disk).is_empty());
+}
+
 /// Its node restarts, and runs the blocks since the last checkpoint again.
 #[test]
 #[should_panic(expected = "known issue: rotten-staged-bit-halts-again")]
