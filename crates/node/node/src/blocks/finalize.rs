@@ -3,13 +3,16 @@
 use super::{commit::Commits, jobs::Jobs, warm::Warmth};
 use crate::{chain::Chain, env::Env, life::Life};
 use futures::{FutureExt, future::join};
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 use stepwise_engine::{State, weight};
 use stepwise_producer::{Answer, Disagreement, Request};
 use stepwise_types::{Block, Seal, capacity::STANDARD_TRANSFER};
 
 /// Downloading blocks of so many calls takes the processor from one that runs.
 const LARGE_CALLS: u64 = 1024;
+
+/// The next block from peers, unless they have no more.
+type Fetched = Option<stepwise_chain::Result<(Arc<Block>, Option<Seal>)>>;
 
 /// The way in for finalized blocks.
 pub struct Finalizer {
@@ -39,6 +42,10 @@ impl Finalizer {
     /// if the node has halted, or lacks the blocks before, or the seal that an epoch's last block needs.
     pub async fn finalize(self: &Arc<Self>, block: Arc<Block>, seal: Option<Seal>) -> bool {
         self.warmth.warm_before(&block).await;
+        self.commit(block, seal).await
+    }
+
+    async fn commit(self: &Arc<Self>, block: Arc<Block>, seal: Option<Seal>) -> bool {
         if seal.is_none() && self.ends_epoch_unproven(&block).await {
             return false;
         }
@@ -90,21 +97,35 @@ impl Finalizer {
     /// block is then held. Consensus repairs none while it runs.
     ///
     /// Large blocks run in turn with the download. Consensus, which would fetch them again, then waits unless that stalls.
-    pub async fn replay<T>(
+    /// If they wait for the disk and leave the processor idle, the next is fetched and read for meanwhile.
+    pub async fn replay(
         self: &Arc<Self>,
-        block: Block,
+        block: Arc<Block>,
         seal: Option<Seal>,
-        mut next: impl Future<Output = T> + Unpin,
-    ) -> Option<T> {
+        next: impl Future<Output = Fetched>,
+    ) -> Option<Fetched> {
         let replaying = self.replaying.lock().await;
+        let mut next = pin!(next.inspect(|next| {
+            next.iter().flatten().for_each(|(block, _)| self.warmth.expect(block));
+        }));
         if block.body.transactions.iter().map(weight::least_of).sum::<u64>() < LARGE_CALLS * STANDARD_TRANSFER
         {
             let (is_held, fetched) =
-                join(self.finalize(Arc::new(block), seal).inspect(|_| drop(replaying)), next).await;
+                join(self.finalize(block, seal).inspect(|_| drop(replaying)), next).await;
             return is_held.then_some(fetched);
         }
-        if !self.finalize(Arc::new(block), seal).await {
-            return None;
+        // This block's reads go before the next one's.
+        self.warmth.warm_before(&block).await;
+        let (mut finalize, mut fetched) = (pin!(self.commit(block, seal)), None);
+        let is_held = loop {
+            tokio::select! {
+                biased;
+                is_held = &mut finalize => break is_held,
+                early = &mut next, if fetched.is_none() && self.warmth.leaves_some_on_disk() => fetched = Some(early),
+            }
+        };
+        if !is_held || fetched.is_some() {
+            return fetched.filter(|_| is_held);
         }
         let fetched = self.env.host.timeout(self.env.block_time(), &mut next).await;
         drop(replaying);

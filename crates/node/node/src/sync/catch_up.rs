@@ -13,7 +13,7 @@ use crate::{
     recovery::{Recoveries, Stranded},
     voting::Voting,
 };
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use stepwise_chain::{Data, Error, Peers, Result, Supply, Transfer};
@@ -125,7 +125,7 @@ impl CatchUp {
         let (term, mut replay) = (data.epochs().term(), Replay::default());
         // Seals that were checked before a handover was known may be those of a former set.
         let is_same_term = || data.epochs().term() == term;
-        let mut blocks = peers.blocks(after);
+        let mut blocks = peers.blocks(after).map_ok(|(block, seal)| (Arc::new(block), seal));
         let mut next = blocks.next().await;
         while let Some((block, seal)) = next.transpose()? {
             peers.confirm().await?;

@@ -78,7 +78,7 @@ impl Parts {
         let news = Arc::new(NewsFeed::default());
         let commits = part!(Commits::new(env, chain, life, work, news));
         let jobs = part!(Jobs::new(env, life, heads, work, commits, news));
-        let warmth = part!(Warmth::new(env, chain, life, jobs));
+        let warmth = part!(Warmth::new(env, chain, life, jobs, work));
         let reader = part!(Reader::new(env, voting, heads, jobs));
         let hints = part!(Hints::new(env, voting, heads, jobs, work));
         let finalizer = part!(Finalizer::new(env, chain, life, commits, jobs, warmth));
