@@ -156,6 +156,9 @@ pub struct Rules {
     pub keeps_payment_records: bool,
     /// No change of protocol or block time lands between an upgrade's decision and its height.
     pub keeps_upgrade_terms: bool,
+    /// In a fold, a call that writes only an account's header leaves the entries to the sweep, and reading entries from the
+    /// disk has a room of its own.
+    pub defers_entries: bool,
 }
 
 /// What a node keeps as 0.8.0 has it under a protocol, so that it can go back, and so that both give clients one answer.
@@ -261,6 +264,7 @@ const PROTOCOL_1: Rules = Rules {
     bounds_failures: false,
     keeps_payment_records: false,
     keeps_upgrade_terms: false,
+    defers_entries: false,
 };
 
 /// Released with 0.5.0.
@@ -371,13 +375,14 @@ const PROTOCOL_6: Rules = Rules {
 /// Not yet released.
 const PROTOCOL_7: Rules = Rules {
     version: 7,
-    fingerprint: "f140155bd843f6d8c77bd070e92d928df4e8792d015fca6cddeab849b7538abe",
+    fingerprint: "b2543df25027b78f98fbc8794c10fcf94a1522c62c7ef7a69c2068e58a88969b",
     prices_cached_cells: true,
     bounds_motions: true,
     bounds_rewritten_bytes: true,
     bounds_failures: true,
     keeps_payment_records: true,
     keeps_upgrade_terms: true,
+    defers_entries: true,
     ..PROTOCOL_6
 };
 
