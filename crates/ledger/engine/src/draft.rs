@@ -452,6 +452,7 @@ impl Draft {
             layout: stage.system.layout,
             conversion: self.conversion.as_ref(),
             step_weight: self.parent.params().step_weight,
+            defers_entries: stage.system.rules().defers_entries,
             census,
         };
         let schedules = Schedules::new(&self.stages[0].system, time_ms);

@@ -98,7 +98,8 @@ impl Replay {
         self.system.enact(&self.genesis.params, height, items).map_err(Fault::from)?;
         let tree = self.tree.tidy().map_err(Fault::from)?;
         let (layout, conversion) = (runtime.manifest().layout, self.conversion.as_ref());
-        let stored = Stored { tree: &tree, layout, conversion, step_weight: 0, census: None };
+        let stored =
+            Stored { tree: &tree, layout, conversion, step_weight: 0, defers_entries: false, census: None };
         let now = stepwise_vm::Block { height, time_ms: block.header.time_ms };
         self.modules.insert(runtime.hash(), runtime.clone());
         let unknown = || Fault::Inconsistent("a module that a return or a register needs has not run".into());

@@ -492,6 +492,7 @@ impl State {
             layout: self.system.layout,
             conversion,
             step_weight: self.params().step_weight,
+            defers_entries: self.rules().defers_entries,
             census: None,
         }
     }

@@ -151,7 +151,7 @@ impl<'a> Calls<'a> {
         room: u64,
     ) -> Result<Self, Fault> {
         let (mut ledger, residence) = (Ledger::new(stored, block), Residence::of(stored.tree, params)?);
-        let tally = Tally::new(logic.rules, &residence, room);
+        let tally = Tally::new(logic.rules, &residence, room, stored.folds());
         ledger.reach.books = Books::new(logic.rules, residence);
         Ok(Self {
             tally,

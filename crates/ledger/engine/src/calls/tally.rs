@@ -27,6 +27,7 @@ const ENVELOPE_PARTS: u64 = 4;
 pub(crate) struct Tally {
     pub rules: &'static Rules,
     table: weight::Table,
+    disk_room: weight::DiskRoom,
     /// Their weight.
     pub weight: u64,
     /// The most that they may weigh.
@@ -63,10 +64,11 @@ pub(super) enum Objection {
 }
 
 impl Tally {
-    pub fn new(rules: &'static Rules, residence: &weight::Residence, room: u64) -> Self {
+    pub fn new(rules: &'static Rules, residence: &weight::Residence, room: u64, folds: bool) -> Self {
         Self {
             rules,
             table: weight::Table::new(rules, residence),
+            disk_room: weight::DiskRoom::new(rules, residence, if folds { room } else { 0 }),
             weight: 0,
             room,
             usage: Usage::default(),
@@ -124,7 +126,8 @@ impl Tally {
         };
         judged.add_to(&mut usage);
         call.enclosed.inspect(|enclosed| enclosed.charge(outcome, &mut usage));
-        let (mut weight, mut honest_weight) = self.table.weigh(&usage);
+        let ((weight, honest_weight), of_disk) = (self.table.weigh(&usage), self.disk_room.share_of(&usage));
+        let (mut weight, mut honest_weight) = (weight - of_disk, honest_weight - of_disk);
         if let Some(brought) = call.enclosed.and_then(|enclosed| self.opened.brought(&enclosed)) {
             let added = self.table.weigh(&brought).1.min(self.room / ENVELOPE_PARTS);
             (weight, honest_weight) = (weight + added, honest_weight + added);
@@ -145,6 +148,7 @@ impl Tally {
             return Ok(Err(Objection::TooHeavy(weight)));
         }
 
+        self.disk_room.take(of_disk);
         self.weight += weight;
         self.honest_weight += honest_weight;
         self.latest_weight = honest_weight;

@@ -1,6 +1,6 @@
 //! One account as a block has it: its header, and the entries that calls have needed.
 
-use super::Stored;
+use super::{Stored, unmoved::Unmoved};
 use crate::{
     Fault,
     item::{self, ENTRY_PREFIX_BYTES, Generation},
@@ -8,6 +8,7 @@ use crate::{
     registers::CellList,
     weight::{self, Usage},
 };
+use bytes::Bytes;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use std::{collections::BTreeMap, ops::Bound};
@@ -40,8 +41,8 @@ pub(super) struct Entries {
     /// Their places by sub-key, and those of the written ones.
     loaded: BTreeMap<Id, u32>,
     pub written: BTreeMap<Id, u32>,
-    /// What a fold has made in memory. The slots hold only the entries that calls have named.
-    pub restructured: Restructured,
+    /// In a fold, what is yet to be stored of an old account. The slots hold only the entries that calls have named.
+    pub unmoved: Option<Unmoved>,
 }
 
 /// Which of an account's items: the header, or the entry at this place.
@@ -54,7 +55,7 @@ pub(super) struct Slot {
     /// Where the body starts, or would.
     body_at: u16,
     is_present: bool,
-    /// Whether the stored item has the old layout.
+    /// Whether it was converted when it was loaded, or failed to be.
     pub is_old: bool,
     pub is_charged: bool,
     pub is_written: bool,
@@ -140,19 +141,46 @@ impl Account {
         item::entry_key(&self.key, self.generation, sub_key)
     }
 
-    /// Whether a fold has converted it in memory. It then has no stored entry in its generation.
+    /// Whether a fold converts it in memory. It then has no stored entry in its generation.
     pub(super) fn is_folded(&self, stored: &Stored<'_>) -> bool {
-        self.header.is_old && self.header.obstacle.is_none() && stored.folds()
+        self.unmoved().is_some() || self.header.is_old && self.header.obstacle.is_none() && stored.folds()
     }
 
-    /// The bytes of the entries that a fold has made for it.
     #[inline]
-    pub(super) fn folded_bytes(&self) -> u64 {
-        let made = self.entries.iter().flat_map(|it| it.restructured.entries.iter());
-        made.map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    pub(super) fn unmoved(&self) -> Option<&Unmoved> {
+        self.entries.as_ref()?.unmoved.as_ref()
     }
 
-    /// The place of an entry, which it loads if it must.
+    #[inline]
+    pub(super) fn unmoved_mut(&mut self) -> Option<&mut Unmoved> {
+        self.entries.as_mut()?.unmoved.as_mut()
+    }
+
+    #[inline]
+    pub(super) fn fold(&self) -> Option<&Restructured> {
+        self.unmoved()?.fold.as_ref()
+    }
+
+    /// Its old header, if its entries have yet to be folded.
+    pub(super) fn header_to_fold(&self) -> Option<&Bytes> {
+        self.unmoved().filter(|it| it.fold.is_none()).map(|it| &it.header)
+    }
+
+    pub(super) fn take_fold(&mut self, fold: Option<Restructured>) {
+        self.unmoved_mut().expect("only an old account is folded").fold = fold;
+    }
+
+    /// Whether its writes make the block store the entries of its fold.
+    #[inline]
+    pub(super) fn moves(&self) -> bool {
+        let Some(Entries { unmoved: Some(unmoved), written, .. }) = self.entries.as_deref() else {
+            return false;
+        };
+        !written.is_empty()
+            || self.header.is_written && !unmoved.can_stay(self.header.body().unwrap_or_default())
+    }
+
+    /// The place of an entry, which it loads if it must. An old account must have its fold.
     pub(super) fn load(&mut self, stored: &Stored<'_>, sub_key: &[u8]) -> Result<u32, Fault> {
         if let Some(place) = self.place_of(sub_key) {
             return Ok(place);
@@ -209,7 +237,7 @@ impl Account {
 
     /// The first entry from `key` on among those that a fold has made in memory.
     fn folded_from(&self, key: &[u8]) -> Option<(&[u8], &[u8])> {
-        let made = &self.entries.as_ref()?.restructured.entries;
+        let made = &self.fold()?.entries;
         let index = made.partition_point(0..made.len(), |other| other < key);
         (index < made.len()).then(|| (made.key(index), made.value(index)))
     }

@@ -6,6 +6,7 @@
 mod account;
 mod stored;
 mod turn;
+mod unmoved;
 mod view;
 mod written;
 
@@ -18,6 +19,7 @@ pub(crate) use written::{Replaced, Written};
 use crate::{
     Fault, calls::numbering::Numbering, item::ENTRY_PREFIX_BYTES, migration::fold::Obstacle, registers::Books,
 };
+use bytes::Bytes;
 use rayon::prelude::*;
 use smallvec::SmallVec;
 use stepwise_types::Hash;
@@ -93,22 +95,36 @@ impl<'a> Ledger<'a> {
 
     /// Reads and converts entries of loaded accounts, on all cores. Gives the weight of those that are new.
     pub fn load_entries(&mut self, entries: &[(&[u8], &[u8])]) -> Result<u64, Fault> {
-        let mut lacking = Vec::with_capacity(entries.len());
+        let (mut lacking, mut unfolded) = (Vec::with_capacity(entries.len()), Vec::new());
         for (id, sub_key) in entries {
             let number = self.reach.number_of(id).expect("its header is loaded");
             let account = self.reach.account(number);
-            if !account.is_folded(&self.stored) && account.place_of(sub_key).is_none() {
+            if let Some(header) = account.header_to_fold() {
+                unfolded.push((account.key, number, header.clone()));
+            } else if !account.is_folded(&self.stored) && account.place_of(sub_key).is_none() {
                 lacking.push((account.entry_key(sub_key), number));
             }
         }
         lacking.sort_unstable();
         lacking.dedup();
         let slots = self.stored.entries(&Vec::from_iter(lacking.iter().map(|(key, _)| &key[..])))?;
-        let mut weight = 0;
+        let mut weight = self.load_folds(unfolded)?;
         for ((key, number), slot) in lacking.iter().zip(slots.into_iter().flatten()) {
             weight += slot.load_weight();
             self.reach.reads.iter_mut().for_each(|reads| reads.add_entry(key, slot.value()));
             self.reach.account(*number).add(&key[ENTRY_PREFIX_BYTES..], slot);
+        }
+        Ok(weight)
+    }
+
+    /// Folds the accounts with these keys, numbers and old headers, on all cores. Gives the weight of that.
+    fn load_folds(&mut self, mut accounts: Vec<(Hash, u32, Bytes)>) -> Result<u64, Fault> {
+        accounts.sort_unstable();
+        accounts.dedup_by_key(|(key, ..)| *key);
+        let folds = self.stored.folds_of(&Vec::from_iter(accounts.iter().map(|it| (&it.0, &it.2[..]))))?;
+        let weight = folds.iter().flatten().map(|fold| fold.weight).sum();
+        for ((_, number, _), fold) in accounts.into_iter().zip(folds) {
+            self.reach.account(number).take_fold(fold);
         }
         Ok(weight)
     }

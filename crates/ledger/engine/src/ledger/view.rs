@@ -3,8 +3,15 @@
 use super::{
     Account, Halted, Stored,
     account::{Part, Slot},
+    unmoved::Unmoved,
 };
-use crate::{Fault, item::SETTINGS, migration::fold::Obstacle, registers::Books, weight::Usage};
+use crate::{
+    Fault,
+    item::SETTINGS,
+    migration::fold::{Obstacle, Restructured},
+    registers::Books,
+    weight::Usage,
+};
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::borrow::Cow;
@@ -48,6 +55,8 @@ pub(crate) enum Stopped {
 #[derive(Default)]
 pub(crate) struct Trail {
     pub usage: Usage,
+    /// What moving entries has added to the usage's `converted` and `folded_bytes`.
+    moved: [u64; 2],
     steps: SmallVec<[Step; 4]>,
     /// The bodies that it has replaced.
     bodies: SmallVec<[u8; 128]>,
@@ -61,6 +70,8 @@ struct Step {
 
 enum Change {
     Charged,
+    /// It has paid for the entries of an old account.
+    Folded,
     /// It has the length of the body before, if there was one.
     Wrote {
         was_written: bool,
@@ -88,6 +99,9 @@ impl Trail {
                 self.bodies.truncate(start);
             }
         }
+        let [converted, folded_bytes] = std::mem::take(&mut self.moved);
+        self.usage.converted -= converted;
+        self.usage.folded_bytes -= folded_bytes;
         self.usage =
             Usage { header_writes: 0, new_headers: 0, entry_writes: 0, written_bytes: 0, ..self.usage };
     }
@@ -95,8 +109,12 @@ impl Trail {
     /// The same for its charges too, so that it leaves no trace.
     pub fn undo(&mut self, reach: &mut impl Reach) {
         self.undo_writes(reach);
-        for Step { account, part, .. } in self.steps.drain(..) {
-            reach.account(account).slot_mut(part).is_charged = false;
+        for Step { account, part, change } in self.steps.drain(..) {
+            let account = reach.account(account);
+            match (change, account.unmoved_mut()) {
+                (Change::Folded, Some(unmoved)) => unmoved.is_paid = false,
+                _ => account.slot_mut(part).is_charged = false,
+            }
         }
     }
 
@@ -106,9 +124,39 @@ impl Trail {
         let slot = account.slot_mut(part);
         if !std::mem::replace(&mut slot.is_charged, true) {
             slot.count_load(part, stored.folds(), &mut self.usage);
-            self.usage.folded_bytes += if part.is_none() { account.folded_bytes() } else { 0 };
+            if part.is_none() && !stored.defers_entries {
+                self.usage.folded_bytes += account.fold().map_or(0, Restructured::bytes);
+            }
             self.steps.push(Step { account: number, part, change: Change::Charged });
         }
+    }
+
+    /// Folds the entries of an old account, and charges for that, unless an earlier call has paid.
+    #[inline]
+    fn fold(&mut self, stored: &Stored<'_>, (number, account): (u32, &mut Account)) -> Result<(), Fault> {
+        if let Some(header) = account.header_to_fold() {
+            let fold = stored.folds_of(&[(&account.key, header)])?.remove(0);
+            account.take_fold(fold);
+        }
+        if let Some(unmoved) = account.unmoved_mut().filter(|it| !it.is_paid) {
+            unmoved.is_paid = true;
+            self.usage += unmoved.usage_of_fold();
+            self.steps.push(Step { account: number, part: None, change: Change::Folded });
+        }
+        Ok(())
+    }
+
+    /// Charges for the write that has made an old account move.
+    fn charge_move(
+        &mut self,
+        stored: &Stored<'_>,
+        (number, account): (u32, &mut Account),
+    ) -> Result<(), Fault> {
+        self.fold(stored, (number, account))?;
+        let usage = account.unmoved().map_or(Usage::NONE, Unmoved::usage_of_move);
+        self.moved = [self.moved[0] + usage.converted, self.moved[1] + usage.folded_bytes];
+        self.usage += usage;
+        Ok(())
     }
 }
 
@@ -133,7 +181,7 @@ impl<'a, R: Reach> View<'a, R> {
     ) -> Result<(), Stopped> {
         // Overwriting converts first.
         let (number, part) = self.locate(place.account.as_bytes(), place.entry)?;
-        let (account, Trail { usage, steps, bodies }) = (self.reach.account(number), &mut self.trail);
+        let (account, Trail { usage, steps, bodies, .. }) = (self.reach.account(number), &mut self.trail);
         let (slot, bytes) = (account.slot(part), body.map_or(0, <[u8]>::len) as u64);
         let (old, was_written) = (usable(slot, place.account)?, slot.is_written);
         replaces(number, old);
@@ -142,11 +190,17 @@ impl<'a, R: Reach> View<'a, R> {
         steps.push(Step { account: number, part, change: Change::Wrote { was_written, length } });
         usage.written_bytes += bytes;
         usage.new_headers += u64::from(part.is_none() && length.is_none());
+        let had_moved = account.moves();
         if !was_written {
             *if part.is_some() { &mut usage.entry_writes } else { &mut usage.header_writes } += 1;
             account.set_written(part, true);
         }
         account.slot_mut(part).set(body);
+        match account.unmoved().filter(|_| self.stored.defers_entries && !had_moved) {
+            Some(_) if account.moves() => self.trail.charge_move(&self.stored, (number, account))?,
+            Some(unmoved) if !was_written => usage.written_bytes += unmoved.body_bytes as u64,
+            _ => {}
+        }
         Ok(())
     }
 
@@ -182,6 +236,7 @@ impl<'a, R: Reach> View<'a, R> {
         let account = self.reach.account(number);
         self.trail.charge(&self.stored, (number, account), None);
         let Some(sub_key) = entry else { return Ok((number, None)) };
+        self.trail.fold(&self.stored, (number, account))?;
         let part = Some(account.load(&self.stored, sub_key)?);
         self.trail.charge(&self.stored, (number, account), part);
         Ok((number, part))
@@ -190,6 +245,7 @@ impl<'a, R: Reach> View<'a, R> {
     fn entry_after(&mut self, id: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Stopped> {
         let (number, _) = self.locate(id.as_bytes(), None)?;
         unless_blocked(self.reach.account(number).obstacle, id)?;
+        self.trail.fold(&self.stored, (number, self.reach.account(number)))?;
         let mut after = after.to_vec();
         // Each turn passes one entry that this block deleted.
         while let Some(sub_key) = self.reach.account(number).sub_key_after(&self.stored, &after)? {

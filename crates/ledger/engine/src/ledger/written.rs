@@ -5,7 +5,12 @@ use super::{
     account::{Entries, Slot},
     leading,
 };
-use crate::{Fault, calls::former_owners::Rewritten, item::ENTRY_PREFIX_BYTES, registers::CellList};
+use crate::{
+    Fault,
+    calls::former_owners::Rewritten,
+    item::{ENTRY_PREFIX_BYTES, Item},
+    registers::CellList,
+};
 use rayon::prelude::*;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
@@ -42,6 +47,8 @@ struct Changes {
     entries: Vec<Change>,
     old: Vec<Replaced>,
     entering: CellList,
+    /// A buffer for an amended header.
+    value: Vec<u8>,
 }
 
 impl Ledger<'_> {
@@ -67,11 +74,11 @@ impl Ledger<'_> {
             let mut changes = Changes { headers, ..Changes::default() };
             while let Some((_, account)) = accounts.split_off_first_mut() {
                 accounts.get(AHEAD).inspect(|(_, later)| prefetch(&**later));
-                changes.add(stored, account);
+                changes.add(stored, account)?;
             }
-            changes
+            Ok(changes)
         };
-        let mut shares: Vec<_> = written.par_chunks_mut(SHARE).map(share).collect();
+        let mut shares: Vec<_> = written.par_chunks_mut(SHARE).map(share).collect::<Result<_, Fault>>()?;
         let (mut headers, mut all) = (Vec::with_capacity(written.len()), Changes::default());
         for share in &mut shares {
             headers.extend(share.headers.iter().map(|(key, value)| (key, Some(value))));
@@ -90,24 +97,32 @@ impl Ledger<'_> {
 }
 
 impl Changes {
-    fn add(&mut self, stored: Stored<'_>, account: &mut Account) {
-        let Self { headers, entries, old, entering } = self;
-        let mut replace = |key: &[u8], slot: &Slot, items: usize| {
-            if slot.is_old {
-                slot.entering.iter().for_each(|cells| entering.add(cells));
-                let (key, is_deleted) = (SmallVec::from_slice(key), slot.body().is_none());
-                old.push(Replaced { key, items: items as u64, is_deleted });
-            }
-        };
-        let slot = &account.header;
-        if slot.is_written || slot.is_old && stored.folds() {
-            let value = slot.value().expect("the vm deletes no header, and writes no entry without one");
-            headers.push(&account.key.0, value);
-            let old_entries = account.entries.as_ref().map_or(0, |it| it.restructured.old_keys.len());
-            replace(&account.key.0, slot, 1 + old_entries);
+    fn add(&mut self, stored: Stored<'_>, account: &mut Account) -> Result<(), Fault> {
+        let Self { headers, entries, old, entering, value } = self;
+        let (key, slot) = (&account.key.0, &account.header);
+        if let Some((unmoved, body)) = account.unmoved().filter(|_| !account.moves()).zip(slot.body()) {
+            value.clear();
+            Item::parse(Range::Headers, key, &unmoved.header)?.write_amended(stored.layout, body, value)?;
+            headers.push(key, value);
+            account.entries = None;
+            return Ok(());
         }
-        let Some(loaded) = account.entries.take() else { return };
-        let Entries { slots, written, restructured, .. } = *loaded;
+        let mut replace = |key: &[u8], slot: &Slot, items: usize| {
+            slot.entering.iter().for_each(|cells| entering.add(cells));
+            let (key, is_deleted) = (SmallVec::from_slice(key), slot.body().is_none());
+            old.push(Replaced { key, items: items as u64, is_deleted });
+        };
+        let is_folded = account.is_folded(&stored);
+        let Entries { slots, written, unmoved, .. } =
+            account.entries.take().map(|it| *it).unwrap_or_default();
+        let restructured = unmoved.map(|it| it.fold.expect("a move folds first")).unwrap_or_default();
+        if slot.is_written || is_folded {
+            headers
+                .push(key, slot.value().expect("the vm deletes no header, and writes no entry without one"));
+            if slot.is_old || is_folded {
+                replace(key, slot, 1 + restructured.old_keys.len());
+            }
+        }
         let start = entries.len();
         let kept =
             restructured.entries.iter().filter(|(key, _)| !written.contains_key(&key[ENTRY_PREFIX_BYTES..]));
@@ -115,9 +130,12 @@ impl Changes {
         entries.extend(kept.map(|(key, value)| (key.to_vec(), Some(value.to_vec()))));
         for (sub_key, place) in &written {
             let (key, slot) = (account.entry_key(sub_key), &slots[*place as usize].1);
-            replace(&key, slot, 1);
+            if slot.is_old {
+                replace(&key, slot, 1);
+            }
             entries.push((key, slot.value().map(<[u8]>::to_vec)));
         }
         entries[start..].sort();
+        Ok(())
     }
 }

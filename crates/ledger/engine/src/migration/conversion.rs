@@ -377,6 +377,11 @@ impl Converter {
         &self.entering
     }
 
+    /// Whether the new layout has a register that the old one lacks.
+    pub(crate) fn builds_registers(&self) -> bool {
+        self.crossing.as_ref().is_some_and(|it| !it.plan.built.is_empty())
+    }
+
     /// The gifts that it made, as the module gave them.
     pub fn gifts(&self) -> &[u8] {
         &self.gifts

@@ -92,6 +92,8 @@ impl<'a> Handovers<'a> {
         old: &Item<'_>,
         stored: Option<&[u8]>,
     ) -> Result<Option<Handover>, Fault> {
+        // What calls have done to an amended header is no part of the conversion.
+        let (stored, old) = (stored.filter(|_| old.amendment().is_none()), &old.unamended());
         let mut value = Vec::new();
         converter.succeeded = 0;
         if stored.is_none() || converter.converters() > 1 {

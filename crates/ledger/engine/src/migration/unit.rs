@@ -299,7 +299,7 @@ impl Worker<'_> {
         let (mut old, mut scans) = (Vec::with_capacity(RUN_ACCOUNTS), Vec::with_capacity(RUN_ACCOUNTS));
         for (key, value) in coming.by_ref().take(RUN_ACCOUNTS) {
             let Ok(header) = Item::parse(self.range, key, value) else { break };
-            scans.push((weight::of_scan(key, value), header.layout != self.converter.to));
+            scans.push((scan_weight(&header, key, value), header.layout != self.converter.to));
             old.extend((header.layout != self.converter.to).then_some(header));
         }
         let last = coming
@@ -329,6 +329,12 @@ impl Worker<'_> {
         }
         weight
     }
+}
+
+/// The weight of passing an item. An amendment does not count, so a payment changes no weight of staged work.
+#[inline]
+fn scan_weight(item: &Item<'_>, key: &[u8], value: &[u8]) -> u64 {
+    weight::of_scan(key, value) - weight::of_bytes(item.amendment_bytes())
 }
 
 /// The verdict on a unit without entries that was converted.
@@ -383,7 +389,7 @@ impl Rewriter for Worker<'_> {
         let item = Item::parse(self.range, key, value)?;
         let is_new = item.layout == self.converter.to;
         let (weight, verdict) = if is_new { (0, Verdict::Keep) } else { self.convert(&item, out)? };
-        Ok((self.weigh_unit(weight, weight::of_scan(key, value), &verdict), verdict))
+        Ok((self.weigh_unit(weight, scan_weight(&item, key, value), &verdict), verdict))
     }
 
     fn ahead<'a>(&mut self, coming: impl Iterator<Item = (&'a [u8], &'a [u8])>, decided: &mut Decided<Note>) {

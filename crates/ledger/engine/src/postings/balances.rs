@@ -1,6 +1,10 @@
 //! What each account holds, under any module.
 
-use crate::{Fault, State, item::Item};
+use crate::{
+    Converter, Fault, State,
+    item::Item,
+    migration::fold::{Accounts, Packed, no_longer_folds},
+};
 use std::{collections::BTreeMap, mem::take};
 use stepwise_state::Range;
 use stepwise_types::PublicKey;
@@ -30,18 +34,26 @@ impl State {
         let (mut read, mut owners) = (self.reader()?, self.owners()?);
         let entries_from = |key: &[u8]| self.tree.items(Range::Entries, key).peekable();
         let (mut entries, mut has_skipped) = (entries_from(from), false);
+        let mut converter = None;
         let mut totals_of = |header: &Item<'_>, has_skipped| {
             if has_skipped {
                 entries = entries_from(header.account_key);
             }
             let (mut totals, live) = (Totals::new(), header.entry_start(0)?);
-            let mut is_known = read(header, &mut totals)?;
+            let folded = self.fold_if_amended(header, &mut converter)?;
+            let mut is_known = match &folded {
+                Some(folded) => folded.items(header.account_key).try_fold(true, |is_known, item| {
+                    Ok::<_, Fault>(read(&item?, &mut totals)? && is_known)
+                })?,
+                None => read(header, &mut totals)?,
+            };
             // A fold that is under way has written entries of the next generation too.
             while let Some(entry) =
                 entries.next_if(|it| it.as_ref().map_or(true, |it| it.0.starts_with(header.account_key)))
             {
                 let (key, value) = entry?;
                 is_known &= !key.starts_with(&live)
+                    || folded.is_some()
                     || read(&Item::parse(Range::Entries, &key, &value)?, &mut totals)?;
             }
             Ok::<_, Fault>(is_known.then_some(totals))
@@ -67,6 +79,23 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    /// An amended account in the new layout. Its fold may move money between the header and the entries.
+    fn fold_if_amended(
+        &self,
+        header: &Item<'_>,
+        converter: &mut Option<Converter>,
+    ) -> Result<Option<Packed>, Fault> {
+        let Some(migration) = self.system.open_migration().filter(|_| header.amendment().is_some()) else {
+            return Ok(None);
+        };
+        let converter = match converter {
+            Some(converter) => converter,
+            None => converter.insert(self.conversion_of(migration)?.converter()?),
+        };
+        let whole = Accounts::new(&self.tree, self.params().step_weight).convert(converter, header)?;
+        whole.result.map(Some).map_err(|_| no_longer_folds())
     }
 
     /// Adds an item's holdings to its account's, and says whether it could.

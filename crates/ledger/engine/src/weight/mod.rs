@@ -4,12 +4,14 @@
 //! protocol 6 on, and an honest leader's before. The constants here weigh conversions and registers, and the calls of
 //! protocols 1 to 5.
 
+mod disk_room;
 mod limits;
 mod prices;
 mod residence;
 mod table;
 mod usage;
 
+pub(crate) use disk_room::DiskRoom;
 pub use limits::Limits;
 pub use prices::{PRICES, disk_prices};
 pub use residence::{Part, Residence};

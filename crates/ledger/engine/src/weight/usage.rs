@@ -50,7 +50,7 @@ counters! {
     header_reads,
     /// Entries that were looked up.
     entry_reads,
-    /// The bytes of those items.
+    /// The bytes of those items. From protocol 7 on, also of the entries that a fold has read.
     read_bytes,
     /// Headers that were written.
     header_writes,
@@ -64,7 +64,7 @@ counters! {
     conversions,
     /// Accounts that were folded on access.
     folds,
-    /// The bytes of their entries.
+    /// The bytes of their new entries. From protocol 7 on, only of those that the block stores.
     folded_bytes,
     /// What the sweep would have weighed for both.
     converted,

@@ -481,6 +481,8 @@ fn waiting_calls_want_the_entries_of_old_accounts_and_only_the_named_ones_of_new
     assert!(chain.state.is_folding().unwrap());
     assert_eq!(found(&chain), [3, 3]);
     chain.block(0, &[transfer("a1", "a2", 1)]);
+    assert_eq!(found(&chain), [3], "a payment needs only its amended header");
+    chain.block(0, &[release_hold("a1", 0)]);
     assert_eq!(found(&chain).iter().sum::<u64>(), 1);
     chain.sweep();
     assert!(!chain.state.is_folding().unwrap() && wanted(&chain).is_empty());

@@ -1,5 +1,6 @@
 //! The engine on a simulated disk, with the shipped runtimes.
 
+mod amendments;
 mod block_times;
 mod blocks;
 mod bounds;

@@ -24,6 +24,8 @@ const FEW_READS: usize = 32;
 /// The kernel starts on no more than this for one hint, unless it is set to read further ahead. Shorter runs are left alone.
 const HINT_BYTES: u32 = 128 << 10;
 
+type Records = Vec<(Location, Arc<Files>)>;
+
 impl Tree {
     /// Says that `count` pages are about to be read among these keys, which have about so many `bytes`. If the device would be
     /// quicker to read all in order, it starts on that.
@@ -54,19 +56,44 @@ impl Tree {
     /// Reads the records that have or would have the entries under each prefix, unless those take over `most_bytes`. The device gets
     /// a whole level of the trie at once. Gives how many reads had to wait for it.
     pub fn read_ahead(&self, prefixes: &[impl AsRef<[u8]>], most_bytes: u64) -> Result<u64> {
+        let mut waited = 0;
+        self.each_level_under(prefixes, most_bytes, |pages, branches| {
+            waited += read_together([pages, branches].concat())?;
+            Ok(())
+        })?;
+        Ok(waited)
+    }
+
+    /// The same, but it only has the device start on the pages, and does not wait for them.
+    pub fn expect_under(&self, prefixes: &[impl AsRef<[u8]>], most_bytes: u64) -> Result<()> {
+        self.each_level_under(prefixes, most_bytes, |pages, branches| {
+            for (page, files) in pages {
+                files.file(page)?.start_reading(page.offset.into(), page.size.into());
+            }
+            read_together(branches).map(drop)
+        })
+    }
+
+    /// Goes down to the entries under each prefix, and first shows `read` each level's pages and uncached branches.
+    fn each_level_under(
+        &self,
+        prefixes: &[impl AsRef<[u8]>],
+        most_bytes: u64,
+        mut read: impl FnMut(Records, Records) -> Result<()>,
+    ) -> Result<()> {
         let (trie, top) = (self.trie(Range::Entries).hot(), self.top(Range::Entries));
         let prefixes = prefixes.iter().map(AsRef::as_ref).filter(|prefix| prefix.len() <= MAX_KEY_BYTES);
         let mut level = Vec::from_iter(prefixes.map(|prefix| (prefix, Vec::from_iter(top.clone()))));
-        let mut waited = 0;
         while !level.is_empty() {
-            let mut records = Vec::new();
+            let (mut pages, mut branches) = (Vec::new(), Vec::new());
             for link in level.iter().flat_map(|(_, links)| links) {
                 let is_needed = |it: &Stored| trie.is_leaf(link) || it.files.cache().lacks(it.address);
                 if let Some(Stored { address, files, .. }) = link.stored().filter(is_needed) {
+                    let records = if trie.is_leaf(link) { &mut pages } else { &mut branches };
                     records.extend(address.locations().map(|location| (location, files.clone())));
                 }
             }
-            waited += read_together(records)?;
+            read(pages, branches)?;
             for (prefix, links) in &mut level {
                 *links = trie.children_under(links, prefix)?;
                 let inside = links.iter().filter(|link| link.summary.prefix.lowest().starts_with(prefix));
@@ -76,7 +103,7 @@ impl Tree {
             }
             level.retain(|(_, links)| !links.is_empty());
         }
-        Ok(waited)
+        Ok(())
     }
 }
 
@@ -110,7 +137,7 @@ impl Trie {
 }
 
 /// Gives how many reads waited for the device. Neighbours make one read.
-fn read_together(mut records: Vec<(Location, Arc<Files>)>) -> Result<u64> {
+fn read_together(mut records: Records) -> Result<u64> {
     records.sort_by_key(|(location, _)| (location.segment, location.offset));
     records.dedup_by_key(|(location, _)| *location);
     let (mut absent, mut buffer) = (Vec::new(), Vec::new());

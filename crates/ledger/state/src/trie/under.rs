@@ -15,7 +15,7 @@ type Few = Option<Vec<(Vec<u8>, Bytes)>>;
 
 impl Tree {
     /// For each of the sorted, disjoint `prefixes`, its items if they fit the size of a page. It reads as
-    /// [`Self::get_many`] does, and caches only the pages in which it finds something.
+    /// [`Self::get_many`] does, and caches no page.
     pub fn few_under(&self, range: Range, prefixes: &[impl AsRef<[u8]>]) -> Result<Vec<Few>> {
         let keys: Vec<_> = prefixes.iter().map(AsRef::as_ref).collect();
         if !keys.is_sorted_by(|a, b| a < b && !b.starts_with(a)) {
@@ -103,9 +103,9 @@ impl Found for Few {
         }
     }
 
-    /// A page is worth caching if it holds any of the items.
+    /// No page is worth caching, since few are read again.
     fn read(trie: Trie, page: &[u8], prefixes: &[&[u8]], values: &mut [Self]) -> bool {
-        let (mut reader, mut has_any) = (page::Reader::new(page), false);
+        let mut reader = page::Reader::new(page);
         for (prefix, found) in prefixes.iter().zip(values) {
             reader.skip_below(prefix);
             let (mut ahead, mut bytes) = (reader.clone(), 0);
@@ -115,10 +115,9 @@ impl Found for Few {
                     *found = None;
                 } else if let Some(items) = found {
                     items.push((key.to_vec(), Bytes::copy_from_slice(value)));
-                    has_any = true;
                 }
             }
         }
-        has_any
+        false
     }
 }

@@ -3,10 +3,15 @@
 use super::*;
 use crate::{
     ImportOptions,
-    fixture::{Chain, Ledger, depot_account, exported, faulty_module, open},
+    fixture::{Chain, Ledger, depot_account, exported, faulty_module, key, module, open},
+    ledger::reader::Logic,
+    traffic::transfer,
 };
 use serde_json::{Value, json};
 use std::fs;
+use stepwise_engine::item::Item;
+use stepwise_state::Range;
+use stepwise_types::{Nonce, Transaction};
 
 fn pledge(account: &str, id: u64, note: Option<&str>) -> Value {
     json!({"account": account, "pledge": id.to_string(), "units": "4", "until_ms": u64::MAX, "note": note})
@@ -158,4 +163,43 @@ fn an_export_that_a_spreadsheet_has_rearranged_keeps_its_root_and_its_note() {
             assert!(imported.map(drop).unwrap_err().to_string().contains("--drop pause`"));
         }
     }
+}
+
+#[test]
+fn amended_accounts_have_the_rows_that_the_sweep_will_give_them() {
+    let mut chain = Chain::on_v2();
+    chain.authorize(&module("marrow-v3"));
+    let (expires, call) = (chain.state.height() + 5, transfer("a1", "a2", 7));
+    let calls = vec![Transaction::unsigned(key(1).public(), expires, Nonce([0; 16]), call)];
+    let amended =
+        chain.state.draft().unwrap().propose(0, 0, Vec::new(), calls, &|| true).unwrap().applied.state;
+    let mut swept = amended.clone();
+    while swept.system().open_migration().is_some() {
+        let mut draft = swept.draft().unwrap();
+        while draft.can_step() {
+            draft.step().unwrap();
+        }
+        swept = draft.propose(draft.steps(), 0, Vec::new(), Vec::new(), &|| true).unwrap().applied.state;
+    }
+    let headers = amended.tree().items(Range::Headers, &[]).map(Result::unwrap);
+    let keys =
+        headers.filter(|(key, value)| Item::parse(Range::Headers, key, value).unwrap().amendment().is_some());
+    let keys = Vec::from_iter(keys.map(|(key, _)| key));
+    assert_eq!(keys.len(), 2);
+
+    let [early, late] = [&amended, &swept].map(|state| {
+        let (logic, tree) = (Logic::of(state).unwrap(), state.tree());
+        let mut reader = logic.reader(tree).unwrap();
+        let row =
+            |key: &Vec<u8>| reader.row(Range::Headers, key, &tree.get(Range::Headers, key).unwrap().unwrap());
+        let alone = keys.iter().map(row).collect::<Result<Vec<_>, _>>().unwrap();
+        // In a fold an export has another order.
+        let text = rewritten(&exported(state, Format::JsonLines), Format::JsonLines);
+        let mut rows =
+            Vec::from_iter(text.lines().filter(|row| row.contains("\"account\"")).map(String::from));
+        rows.sort();
+        (alone, rows)
+    });
+    assert_eq!(early.0, late.0);
+    assert!(early.1.len() > 6000 && early.1 == late.1);
 }

@@ -56,7 +56,7 @@ impl OldItems<'_> {
             value = self.tree.get(range, &key)?;
         }
         let Some(value) = value else { return Ok(None) };
-        let item = Item::parse(range, &key, &value)?;
+        let item = Item::parse(range, &key, &value)?.latest();
         Ok(Some((item.layout, value.slice_ref(item.body))))
     }
 }

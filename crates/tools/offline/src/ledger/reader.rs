@@ -247,7 +247,7 @@ impl Reader<'_> {
         &mut self.current
     }
 
-    /// Converts a unit if it is old and can be. In a fold, a single item cannot.
+    /// Converts a unit if it is old and can be. In a fold, no single item can but an amended header.
     pub fn open<'a>(&'a mut self, unit: &'a Unit) -> Result<Opened<'a>, Error> {
         let item = Item::parse(unit.range, &unit.first.0, &unit.first.1)?;
         let account = self.names.of(&item)?;
@@ -264,8 +264,11 @@ impl Reader<'_> {
         }
         let stray = || Error::Fault(format!("account {account:?} has an item of layout {}", item.layout));
         let (old, converter, conversion) = self.old.as_mut().ok_or_else(stray)?;
-        let is_whole = !conversion.folds() || unit.entries.is_some();
-        self.converted = if is_whole { convert_whole(converter, conversion, unit)?.ok() } else { None };
+        self.converted = if !conversion.folds() || unit.entries.is_some() {
+            convert_whole(converter, conversion, unit)?.ok()
+        } else {
+            item.amended_value()?.map(|value| Unit::item(unit.range, (unit.first.0.clone(), value.into())))
+        };
         Ok(match &self.converted {
             Some(unit) => Opened { unit, ..current },
             None => Opened { instance: old, is_parked: true, ..current },

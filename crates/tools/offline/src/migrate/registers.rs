@@ -169,7 +169,7 @@ impl Logic {
         let old_definers = self.migration.as_ref().map_or(&[][..], |(_, it)| it.old_definers());
         let (mut new, mut old) = (Counter::new(&self.definers)?, Counter::new(old_definers)?);
         for (key, value) in records.iter() {
-            let item = Item::parse(range, key, value)?;
+            let item = Item::parse(range, key, value)?.latest();
             let counter = if item.layout == self.current.manifest().layout { &mut new } else { &mut old };
             if let Err(failure) = counter.count(&item, &mut cells)?.result {
                 let account = account_in_words(Names::new(tree).of(&item)?);

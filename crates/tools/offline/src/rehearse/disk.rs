@@ -61,11 +61,14 @@ impl Demand {
             for_entries.extend(entry);
             accounts.extend(places.iter().filter(|_| folds).map(|it| account_key(it.account).0));
         }
-        // In a fold, the first call on an account converts all its entries.
+        // In a fold, the first call on an account converts all its entries, and so does the first that names one.
         let (accounts, mut old) = (Vec::from_iter(accounts), BTreeSet::new());
         for (key, header) in accounts.iter().zip(tree.get_many(Range::Headers, &accounts)?) {
-            let layout = header.map(|it| Item::parse(Range::Headers, key, &it).map(|it| it.layout));
-            old.extend(layout.transpose()?.filter(|it| *it != next.system().layout).map(|_| *key));
+            let Some(value) = header else { continue };
+            let header = Item::parse(Range::Headers, key, &value)?;
+            let names_entry = for_entries.range((*key, Vec::new())..).next().is_some_and(|it| it.0 == *key);
+            let layout = if names_entry { header.layout } else { header.latest().layout };
+            old.extend((layout != next.system().layout).then_some(*key));
         }
         for_entries.retain(|(account, _)| !old.contains(account));
         let account_bytes = tree.totals(Range::Entries).bytes / tree.totals(Range::Headers).items.max(1);

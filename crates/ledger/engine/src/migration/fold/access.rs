@@ -1,22 +1,29 @@
 //! An old account that a call or a query meets while a fold is open.
 
-use super::{Accounts, OldEntry, Packed, Unfolded, Whole};
+use super::{Accounts, OldEntry, Packed, Unfolded, Whole, ahead::SMALL_BYTES};
 use crate::{
-    Converter, Fault, State,
+    Conversion, Converter, Fault, State,
     calls::for_each_call,
-    item::{Item, account_key},
+    item::{EntryPrefix, Item, account_key},
     ledger::Stored,
     records, weight,
 };
 use std::collections::BTreeSet;
 use stepwise_state::{Batch, Range};
 
-/// The entries of a small account, converted in memory. A write to any part of the account stores all of it.
+/// Entries that take no more than this are usually in the page cache.
+const CACHED_ENTRY_BYTES: u64 = 4 << 30;
+
+/// The entries of a small account, converted in memory.
 #[derive(Default)]
 pub(crate) struct Restructured {
     pub entries: Batch,
     /// The keys of the entries that they replace.
     pub old_keys: Vec<Vec<u8>>,
+    /// The bytes of those entries.
+    pub old_bytes: u64,
+    /// The weight of making them.
+    pub weight: u64,
 }
 
 /// The stored value of an account's new header, and its entries.
@@ -25,6 +32,11 @@ type NewAccount = (Vec<u8>, Restructured);
 impl Restructured {
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty() && self.old_keys.is_empty()
+    }
+
+    /// The bytes of the new entries.
+    pub fn bytes(&self) -> u64 {
+        self.entries.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum()
     }
 }
 
@@ -38,7 +50,7 @@ pub(crate) enum Obstacle {
 }
 
 impl Stored<'_> {
-    /// Converts the account of an old header, and gives the weight of that and of storing the result.
+    /// Converts the account of an old header, and gives the weight of that. Before protocol 7 it includes a page to store.
     /// It reads the account's `entries` unless they are given.
     pub fn restructure(
         &self,
@@ -47,19 +59,41 @@ impl Stored<'_> {
         entries: Option<Vec<OldEntry>>,
     ) -> Result<(u64, Result<NewAccount, Obstacle>), Fault> {
         let accounts = Accounts::new(self.tree, self.step_weight);
-        let Whole { weight, old_keys, result } = match entries {
+        let Whole { weight, old_keys, old_bytes, result } = match entries {
             Some(entries) => accounts.convert_with(converter, header, entries)?,
             None => accounts.convert(converter, header)?,
         };
-        let page = if old_keys.is_empty() { weight::RANDOM_READ } else { weight::ENTRY_PAGE };
+        let page =
+            if old_keys.is_empty() || self.defers_entries { weight::RANDOM_READ } else { weight::ENTRY_PAGE };
+        let weight = (weight + page).min(self.step_weight);
         let result = match result {
-            Ok(Packed { header, entries, .. }) => Ok((header, Restructured { entries, old_keys })),
+            Ok(Packed { header, entries, .. }) => {
+                Ok((header, Restructured { entries, old_keys, old_bytes, weight }))
+            }
             Err(Unfolded::Large) if !records::is_parked(self.tree, header.account_key)? => {
                 Err(Obstacle::Converting)
             }
             Err(_) => Err(Obstacle::Parked),
         };
-        Ok(((weight + page).min(self.step_weight), result))
+        Ok((weight, result))
+    }
+
+    /// Has the device start on the entries under these prefixes if they are likely to be there, so that it works beside the cores.
+    pub fn expect_entries(&self, prefixes: &[EntryPrefix]) -> Result<(), Fault> {
+        if prefixes.len() > 1 && self.tree.totals(Range::Entries).bytes > CACHED_ENTRY_BYTES {
+            self.tree.expect_under(prefixes, SMALL_BYTES)?;
+        }
+        Ok(())
+    }
+
+    /// Whether the entries of the account that `converter` has just folded may wait for the sweep.
+    pub fn may_stay(&self, converter: &Converter, header: &Item<'_>) -> Result<bool, Fault> {
+        // Each conversion stores its own cells there, and calls have added their changes to those already.
+        let stores_cells = |it: &Conversion| it.makes_runs && converter.builds_registers();
+        // The cursor may have passed an account that only a repair converts.
+        let is_parked =
+            || Ok::<_, Fault>(converter.succeeded > 0 && records::is_parked(self.tree, header.account_key)?);
+        Ok(!self.conversion.is_some_and(stores_cells) && !is_parked()?)
     }
 
     /// Whether this account is of no use until a job has converted it.
@@ -70,7 +104,7 @@ impl Stored<'_> {
         let key = account_key(account).0;
         let Some(value) = self.tree.get(Range::Headers, &key)? else { return Ok(false) };
         let header = Item::parse(Range::Headers, &key, &value)?;
-        Ok(header.layout != self.layout
+        Ok(header.latest().layout != self.layout
             && self.restructure(&mut conversion.converter()?, &header, None)?.1.err()
                 == Some(Obstacle::Converting))
     }

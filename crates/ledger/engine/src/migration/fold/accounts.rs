@@ -23,6 +23,7 @@ pub(crate) struct Whole {
     pub weight: u64,
     /// The keys of the old entries, unless it is large.
     pub old_keys: Vec<Vec<u8>>,
+    pub old_bytes: u64,
     pub result: Result<Packed, Unfolded>,
 }
 
@@ -83,11 +84,22 @@ impl Read {
 
     fn convert(self, converter: &mut Converter, header: &Item<'_>) -> Result<Whole, Fault> {
         if self.weight > self.limit {
-            return Ok(Whole { weight: self.limit, old_keys: Vec::new(), result: Err(Unfolded::Large) });
+            return Ok(Whole {
+                weight: self.limit,
+                old_keys: Vec::new(),
+                old_bytes: 0,
+                result: Err(Unfolded::Large),
+            });
         }
         let entries = self.entries.iter().map(|(key, value)| (&key[..], &value[..]));
+        let old_bytes = entries.clone().map(|(key, value)| (key.len() + value.len()) as u64).sum();
         let (weight, result) = converter.fold_packed(header, entries, self.limit)?;
-        Ok(Whole { weight, old_keys: self.entries.into_iter().map(|(key, _)| key).collect(), result })
+        Ok(Whole {
+            weight,
+            old_keys: self.entries.into_iter().map(|(key, _)| key).collect(),
+            old_bytes,
+            result,
+        })
     }
 }
 

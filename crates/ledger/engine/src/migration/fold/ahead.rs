@@ -1,6 +1,6 @@
 //! What waiting calls will read of the entries in a fold, so that a node can fetch it from the disk between blocks.
 //!
-//! A call on an old account moves all its entries. No result depends on anything here.
+//! A call on an old account reads all its entries, unless an amended header is all that it needs. No result depends on anything here.
 
 use crate::{
     Fault, State,
@@ -19,7 +19,7 @@ const PREFIX_BYTES: usize = 6;
 const SAMPLES: u8 = 32;
 
 /// An account with more is large, and waits for a job. Its bytes weigh twice.
-const SMALL_BYTES: u64 = weight::SMALL_ACCOUNT / 2;
+pub(super) const SMALL_BYTES: u64 = weight::SMALL_ACCOUNT / 2;
 
 impl State {
     /// Whether the next block is in a fold that still has old accounts.
@@ -54,7 +54,8 @@ impl State {
             let Some(value) = value else { continue };
             let header = Item::parse(Range::Headers, key, &value)?;
             if header.layout == old_layout {
-                wanted.push(key[..PREFIX_BYTES].to_vec());
+                let is_folded = header.amendment().is_none() || !entries.is_empty();
+                wanted.extend(is_folded.then(|| key[..PREFIX_BYTES].to_vec()));
             } else {
                 let generation = header.generation()?;
                 wanted.extend(entries.iter().map(|entry| entry_key(&Hash(*key), generation, entry)));

@@ -1,6 +1,6 @@
 //! Converts a whole account, and checks that it has the same money and owner afterwards.
 //!
-//! An old account never changes, and each call runs as on a fresh instance. So the result is the same
+//! An old account never changes, apart from an [amendment](crate::item), and each call runs as on a fresh instance. So the result is the same
 //! whether the entries are folded at once or over many blocks.
 
 mod access;
@@ -84,6 +84,19 @@ pub(crate) struct Packed {
     pub old_entries: u64,
 }
 
+impl Packed {
+    /// The header and the entries of the account with this key.
+    pub fn items<'a>(&'a self, key: &'a [u8]) -> impl Iterator<Item = Result<Item<'a>, Fault>> {
+        let entries = self.entries.iter().map(|(key, value)| Item::parse(Range::Entries, key, value));
+        [Item::parse(Range::Headers, key, &self.header)].into_iter().chain(entries)
+    }
+}
+
+/// For an account that has been folded at once before. The same bytes always fold alike.
+pub(crate) fn no_longer_folds() -> Fault {
+    Fault::Inconsistent("an account no longer folds as it did".into())
+}
+
 /// Why an account was not converted.
 #[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub enum Unfolded {
@@ -117,7 +130,14 @@ impl Converter {
         entries: impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone,
         limit: u64,
     ) -> Result<(u64, Result<Packed, Unfolded>), Fault> {
-        self.fold_into(Output::new(header)?, header, entries, limit)
+        let output = Output { entries: take(&mut self.scratch.entries), ..Output::new(header)? };
+        self.fold_into(output, header, entries, limit)
+    }
+
+    /// Takes back the buffer of a [`Packed`] account, for the next one.
+    pub(crate) fn recycle(&mut self, mut entries: Batch) {
+        entries.clear();
+        self.scratch.entries = entries;
     }
 
     fn fold_into<'a>(

@@ -29,6 +29,8 @@ pub(crate) struct Scratch {
     made: Vec<u8>,
     accumulators: [Vec<u8>; 2],
     pub(super) audits: Audits,
+    /// For the entries of an account that is folded alone.
+    pub(super) entries: Batch,
 }
 
 /// What became of some accounts in a row.

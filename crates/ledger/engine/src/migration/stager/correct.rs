@@ -7,6 +7,7 @@
 use super::stretch::Stretch;
 use crate::{
     Fault, Unfolded,
+    item::Item,
     migration::unit::{Left, Note, Sums, Unit, Units, Worker},
 };
 use bytes::Bytes;
@@ -62,22 +63,24 @@ impl Stretch {
         Ok(Changes { units, entries })
     }
 
-    /// [`Self::rebased`], given the changes. Before H a changed unit is old, and is converted again. After H it is new, and stays
-    /// as it is in `tree`.
+    /// [`Self::rebased`], given the changes. Before H a changed unit is old, and is converted again. After H it is amended, or
+    /// else it is new and stays as it is in `tree`.
     pub(super) fn corrected(
         mut self,
         units: Units<'_>,
         tree: &Tree,
-        changes: Changes,
+        mut changes: Changes,
     ) -> Result<Self, Fault> {
         let base = std::mem::replace(&mut self.base, tree.clone());
         if changes.units.is_empty() {
             return Ok(self);
         }
+        self.expect_reads(&self.excerpt.tree, self.range, changes.units.len())?;
+        let mut amended = Vec::new();
         if self.folds() {
+            amended = self.take_amendments(&mut changes)?;
             self.expect_reads(&base, Range::Entries, changes.units.len())?;
         }
-        self.expect_reads(&self.excerpt.tree, self.range, changes.units.len())?;
         let (mut before, mut after) = (units.worker(&base, self.range)?, units.worker(tree, self.range)?);
         let (mut items, mut entries) = (Vec::<Change>::new(), Vec::<Change>::new());
         let mut changed_entries = changes.entries.into_iter().peekable();
@@ -99,11 +102,40 @@ impl Stretch {
             self.count(&key, [&was, &is]);
             items.push((key, if is.is_converted() { Some(is.value) } else { theirs.map(Vec::from) }));
         }
+        if !amended.is_empty() {
+            items.append(&mut amended);
+            items.sort_by(|a, b| a.0.cmp(&b.0));
+        }
         let accounts = entries.chunk_by(|a, b| account_of(&a.0) == account_of(&b.0)).count();
         self.expect_reads(&self.excerpt.tree, Range::Entries, accounts)?;
         let Excerpt { tree: staged, .. } = &mut self.excerpt;
         *staged = staged.apply(self.range, items)?.apply(Range::Entries, entries)?;
         Ok(self)
+    }
+
+    /// Takes out the folded accounts that calls have only amended, and gives their new headers. Their entries and their weights
+    /// stay as they are staged, so none is read.
+    fn take_amendments(&mut self, changes: &mut Changes) -> Result<Vec<Change>, Fault> {
+        let (mut amended, mut others) = (Vec::new(), Vec::new());
+        for difference in std::mem::take(&mut changes.units) {
+            let Difference { key, ours, theirs } = &difference;
+            let [was, is] = [ours, theirs].map(|value| Item::split(Range::Headers, key, value.as_ref()?));
+            let is_staged = || {
+                changes.entries.binary_search_by(|it| account_of(&it.key).cmp(key)).is_err()
+                    && self.left.binary_search_by(|left| left.key.cmp(key)).is_err()
+            };
+            let header = was.zip(is).filter(|(was, is)| was.has_origin_of(is) && is_staged());
+            match header.map_or(Ok(None), |(_, is)| is.amended_value())? {
+                Some(value) => {
+                    let group = self.group_of(key);
+                    self.groups[group].redone += 1;
+                    amended.push((difference.key, Some(value)));
+                }
+                None => others.push(difference),
+            }
+        }
+        changes.units = others;
+        Ok(amended)
     }
 
     /// The changes to the staged entries of the account with this key, whose stored ones have `changed` so. It also has
