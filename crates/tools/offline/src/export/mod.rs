@@ -2,6 +2,7 @@
 
 pub(crate) mod balances;
 pub(crate) mod ends;
+mod items;
 pub(crate) mod members;
 pub(crate) mod notes;
 mod round_trip;
@@ -10,17 +11,7 @@ pub(crate) mod sheet;
 mod tests;
 mod unfinished;
 
-use crate::{
-    Dropped, Error, Uncorrected,
-    ledger::{
-        large::Large,
-        parallel::in_order,
-        reader::Logic,
-        scan::{Unit, items_in, ledger_items, scan_units},
-    },
-    meter::Meter,
-    migrate::registers::Recount,
-};
+use crate::{Dropped, Error, Uncorrected, ledger::reader::Logic, migrate::registers::Recount};
 use ends::{Ends, Rank};
 use notes::{Lack, Note};
 use std::{
@@ -111,7 +102,6 @@ fn export_lacking(
     out.add(opening.as_bytes()).map_err(failed())?;
     let (mut out, mut total) = (Ends::new(out, format, lacked), 0);
     let (tree, logic) = (state.tree(), Logic::of(state)?);
-    let meter = Meter::new("exporting", ledger_items(tree), "items");
     let render = |rows: Vec<String>| {
         let (mut text, mut ends) = (Vec::new(), Vec::new());
         for row in rows {
@@ -124,51 +114,20 @@ fn export_lacking(
         }
         Ok((text, ends))
     };
-    let work = |units: Vec<Unit>| {
-        let (mut reader, mut rows) = (logic.reader(tree)?, Vec::new());
-        for unit in &units {
-            rows.extend(reader.open(unit)?.rows()?);
-        }
-        meter.add(items_in(&units));
-        render(rows)
-    };
     let mut write = |(text, ends): (Vec<u8>, Vec<(usize, Rank)>)| {
         let mut start = if total == 0 { separator.len() } else { 0 };
         total += ends.len() as u64;
         let add = |(end, rank)| out.add(&text[std::mem::replace(&mut start, end)..end], rank);
         ends.into_iter().try_for_each(add).map_err(failed())
     };
-    let scanned = scan_units(tree, logic.folds(), work, |large, following| {
-        if let Some(stored) = large.map(|key| Large::open(tree, key)).transpose()? {
-            meter.add(1 + stored.entries as u64);
-            let account = stored.meant_by(&logic)?.converted.unwrap_or(stored);
-            let work = |parts: Option<_>| {
-                let (has_header, cursor) = (parts.is_none(), account.cursor(Default::default()));
-                let entries = parts.map(|parts| account.read(parts)).transpose()?.unwrap_or_default();
-                render(
-                    logic
-                        .reader(tree)?
-                        .open_excerpt(&account.excerpt(entries.into_items().collect()), &cursor, has_header)?
-                        .rows()?,
-                )
-            };
-            in_order([None].into_iter().chain(account.shares().map(Some)), work, &mut write)?;
-        }
-        write(following)
-    });
-    let scanned = scanned.and_then(|()| {
-        if logic.registers().iter().all(|it| it.kind != RegisterKind::Pot) {
-            Ok(())
-        } else {
+    let members = members::Members::of(state);
+    let scanned = items::write_all(tree, &logic, &members, render, &mut write);
+    let scanned = scanned.and_then(|records| {
+        if logic.registers().iter().any(|it| it.kind == RegisterKind::Pot) {
             Recount::of_pots(tree, &logic)?.finish(|key, amount| {
                 write(render(Vec::from_iter(PotCell::read(logic.registers(), key, amount).map(pot_row)))?)
-            })
+            })?;
         }
-    });
-    let scanned = scanned.and_then(|()| {
-        drop(meter);
-        let members = members::Members::of(state);
-        let records = round_trip::lost_records(tree, &logic, &members)?;
         let notes = notes(state, format, Lack { kinds: lacked.into(), records: records.clone() });
         write(render(members.rows().into_iter().chain(notes).collect())?).map(|()| records)
     });

@@ -13,70 +13,15 @@ use crate::{
     ledger::{
         large::Large,
         reader::{Logic, Opened, Reader, Record},
-        scan::{Key, Stored, Unit, items_in, ledger_items, part, scan_units},
+        scan::{Stored, Unit, part},
     },
-    meter::Meter,
 };
 use serde_json::Value;
-use std::borrow::Cow;
 use stepwise_engine::item::SETTINGS;
-use stepwise_state::{Range, Tree};
+use stepwise_state::Range;
 
-/// Names what would be lost, if anything. It tells `members` of each account's owner.
-pub fn lost_records(tree: &Tree, logic: &Logic, members: &Members) -> Result<Option<String>, Error> {
-    let meter = Meter::new("checking the rows", ledger_items(tree), "items");
-    let (mut first, mut accounts) = (None, 0);
-    let work = |units: Vec<Unit>| {
-        let (mut reader, mut trip) = (logic.reader(tree)?, Trip::new(logic, members)?);
-        let mut lost = Vec::new();
-        for unit in &units {
-            if logic.folds() {
-                trip.add(reader.open(unit)?)?;
-            } else {
-                unit.stored()
-                    .try_for_each(|(range, item)| trip.add_item(&mut reader, range, item.clone()))?;
-            }
-            lost.extend(trip.end_account()?);
-        }
-        meter.add(items_in(&units));
-        Ok(lost)
-    };
-    scan_units(tree, true, work, |large, following: Vec<String>| {
-        let large = large.map(|key| of_large(tree, logic, members, key, &meter)).transpose()?;
-        for loss in large.flatten().into_iter().chain(following) {
-            accounts += 1;
-            first.get_or_insert(loss);
-        }
-        Ok(())
-    })?;
-    Ok(first.map(|loss| format!("{loss} (such accounts: {accounts})")))
-}
-
-/// The same for an account that need not fit in memory.
-fn of_large(
-    tree: &Tree,
-    logic: &Logic,
-    members: &Members,
-    key: &Key,
-    meter: &Meter,
-) -> Result<Option<String>, Error> {
-    let stored = Large::open(tree, key)?;
-    let folded = if logic.folds() { stored.meant_by(logic)?.converted } else { None };
-    let account = folded.as_ref().unwrap_or(&stored);
-    let (mut reader, mut trip) = (logic.reader(tree)?, Trip::new(logic, members)?);
-    trip.add_item(&mut reader, Range::Headers, account.excerpt(Vec::new()).first)?;
-    for parts in account.shares() {
-        account
-            .read(parts)?
-            .into_items()
-            .try_for_each(|it| trip.add_item(&mut reader, Range::Entries, it))?;
-    }
-    meter.add(1 + stored.entries as u64);
-    trip.end_account()
-}
-
-/// Takes the records of one account after another, each header first.
-struct Trip<'a> {
+/// Takes the records of one account after another, each header first. It tells `members` of each account's owner.
+pub struct Trip<'a> {
     module: Translator,
     members: &'a Members<'a>,
     account: Account,
@@ -96,17 +41,35 @@ struct Account {
 }
 
 impl<'a> Trip<'a> {
-    fn new(logic: &Logic, members: &'a Members<'a>) -> Result<Self, Error> {
+    pub fn new(logic: &Logic, members: &'a Members<'a>) -> Result<Self, Error> {
         Ok(Self { module: Translator::new(&logic.current)?, members, account: Account::default() })
     }
 
-    fn add_item(&mut self, reader: &mut Reader, range: Range, item: Stored) -> Result<(), Error> {
-        self.add(reader.open(&Unit::item(range, item))?)
+    /// Takes the next records, and gives their rows.
+    pub fn add(&mut self, mut opened: Opened) -> Result<Vec<String>, Error> {
+        let records = self.add_records(&mut opened)?;
+        opened.rows_of(records)
     }
 
-    fn add(&mut self, mut opened: Opened) -> Result<(), Error> {
+    /// Takes one whose row is not wanted now.
+    pub fn add_item(&mut self, reader: &mut Reader, range: Range, item: Stored) -> Result<(), Error> {
+        self.add_records(&mut reader.open(&Unit::item(range, item))?).map(drop)
+    }
+
+    /// Takes a whole account that need not fit in memory.
+    pub fn add_large(&mut self, reader: &mut Reader, account: &Large) -> Result<(), Error> {
+        self.add_item(reader, Range::Headers, account.excerpt(Vec::new()).first)?;
+        for parts in account.shares() {
+            account.read(parts)?.into_items().try_for_each(|it| self.add_item(reader, Range::Entries, it))?;
+        }
+        Ok(())
+    }
+
+    fn add_records<'o>(&mut self, opened: &mut Opened<'o>) -> Result<Vec<Record<'o>>, Error> {
         opened.account.clone_into(&mut self.account.id);
-        opened.records()?.iter().try_for_each(|record| self.add_record(record, opened.is_parked))
+        let records = opened.records()?;
+        records.iter().try_for_each(|record| self.add_record(record, opened.is_parked))?;
+        Ok(records)
     }
 
     /// A parked record has the old layout's bytes, so only its row can be missed.
@@ -115,16 +78,18 @@ impl<'a> Trip<'a> {
         record @ &Record { entry, body, .. }: &Record,
         is_parked: bool,
     ) -> Result<(), Error> {
+        let fields = record.row().and_then(|row| members(row).ok()).unwrap_or_default();
+        let field = |name| text_field(&fields, name);
         if self.account.id == SETTINGS {
             // An import refuses a setting's row, unless that passes for an account's.
-            if entry.is_some() && record.row().is_none_or(|row| field(row, "account").is_some()) {
+            if entry.is_some() && (record.row().is_none() || field("account").is_some()) {
                 self.lose(entry, "has no row of its own");
             }
             return Ok(());
         }
         if entry.is_none() {
             let marked = self.module.marked_owner(body).filter(|_| !is_parked);
-            self.members.note(marked.or_else(|| field(record.row()?, "owner")?.parse().ok()));
+            self.members.note(marked.or_else(|| field("owner")?.parse().ok()));
         }
         let Some(row) = record.row() else {
             self.lose(entry, "has no row");
@@ -135,7 +100,7 @@ impl<'a> Trip<'a> {
             return Ok(());
         };
         self.account.remade = Some(remade.header);
-        if field(row, "account").is_some_and(|id| id != self.account.id) {
+        if field("account").is_some_and(|id| id != self.account.id) {
             self.lose(entry, "has a row with another id");
         }
         match (entry, &remade.entry) {
@@ -148,7 +113,7 @@ impl<'a> Trip<'a> {
     }
 
     /// What the latest account would lose.
-    fn end_account(&mut self) -> Result<Option<String>, Error> {
+    pub fn end_account(&mut self) -> Result<Option<String>, Error> {
         if let Some(((stored, row), remade)) = self.account.stored.take().zip(self.account.remade.take())
             && stored != remade
         {
@@ -180,9 +145,4 @@ impl<'a> Trip<'a> {
             format!("the {} of {whose} {cause}", part(entry))
         });
     }
-}
-
-/// A row's field, if that is a string.
-fn field<'a>(row: &'a str, name: &str) -> Option<Cow<'a, str>> {
-    text_field(&members(row).ok()?, name)
 }

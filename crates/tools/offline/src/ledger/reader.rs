@@ -319,6 +319,12 @@ impl Record<'_> {
 impl<'a> Opened<'a> {
     /// The rows of those items for which the runtime has one.
     pub fn rows(&mut self) -> Result<Vec<String>, Error> {
+        let records = self.records()?;
+        self.rows_of(records)
+    }
+
+    /// The same, given its [records](Self::records).
+    pub fn rows_of(&self, records: Vec<Record>) -> Result<Vec<String>, Error> {
         let account = self.account;
         let failed = |failure| {
             let account = stepwise_types::account_in_words(account);
@@ -327,7 +333,7 @@ impl<'a> Opened<'a> {
                  the rules can mend its `export`"
             ))
         };
-        let rows = self.records()?.into_iter().map(|record| record.exported.map_err(failed));
+        let rows = records.into_iter().map(|record| record.exported.map_err(failed));
         rows.filter(|row| !row.as_ref().is_ok_and(String::is_empty)).collect()
     }
 
