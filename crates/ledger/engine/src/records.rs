@@ -340,16 +340,28 @@ pub(crate) fn payment(tree: &Tree, key: &Hash) -> Result<Option<PaymentRecord>, 
     record(tree, &[PAYMENT_ID, &key.0].concat())
 }
 
-/// The same for each of some sorted keys.
+/// The same for each of some keys.
 pub(crate) fn payments_under<'k>(
     tree: &Tree,
     keys: impl Iterator<Item = &'k Hash>,
 ) -> Result<Vec<Option<PaymentRecord>>, Fault> {
-    let keys = Vec::from_iter(keys.map(|key| [PAYMENT_ID, &key.0].concat()));
-    tree.get_many(Range::System, &keys)?
-        .iter()
-        .map(|bytes| bytes.as_deref().map(decode).transpose())
-        .collect()
+    records_under(tree, PAYMENT_ID, keys)
+}
+
+/// The record under a `prefix` and each of some hashes, which may be in any order. It reads each page once.
+fn records_under<'k, T: BorshDeserialize>(
+    tree: &Tree,
+    prefix: &[u8],
+    hashes: impl Iterator<Item = &'k Hash>,
+) -> Result<Vec<Option<T>>, Fault> {
+    let mut order = Vec::from_iter(hashes.enumerate());
+    order.sort_by_key(|(_, hash)| *hash);
+    let keys = Vec::from_iter(order.iter().map(|(_, hash)| [prefix, &hash.0].concat()));
+    let mut found = Vec::from_iter(order.iter().map(|_| None));
+    for ((place, _), bytes) in order.into_iter().zip(tree.get_many(Range::System, &keys)?) {
+        found[place] = bytes.as_deref().map(decode).transpose()?;
+    }
+    Ok(found)
 }
 
 pub(crate) fn payments(tree: &Tree) -> impl Iterator<Item = Result<(Hash, PaymentRecord), Fault>> {
@@ -391,6 +403,19 @@ pub(crate) fn payment_list(tree: &Tree, key: &Hash) -> Result<Option<Hash>, Faul
 /// The height and the stamp of a list's latest call, unless its time is up.
 pub(crate) fn latest_of_list(tree: &Tree, list: Option<Hash>) -> Result<Option<(Height, u64)>, Fault> {
     list.map_or(Ok(None), |list| record(tree, &[PAYMENT_LIST_RAN, &list.0].concat()))
+}
+
+/// A list's name, and what [`latest_of_list`] gives for it.
+pub(crate) type PaymentList = (Hash, Option<(Height, u64)>);
+
+/// The list that the record under each of some keys is of.
+pub(crate) fn payment_lists<'k>(
+    tree: &Tree,
+    keys: impl Iterator<Item = &'k Hash>,
+) -> Result<Vec<Option<PaymentList>>, Fault> {
+    let lists: Vec<Option<Hash>> = records_under(tree, PAYMENT_LIST_OF, keys)?;
+    let mut latest = records_under(tree, PAYMENT_LIST_RAN, lists.iter().flatten())?.into_iter();
+    Ok(lists.into_iter().map(|list| Some((list?, latest.next()?))).collect())
 }
 
 /// The key of an epoch's record in the system range. The first epoch has none.

@@ -84,21 +84,33 @@ pub(super) fn lapse(
             changes.forget_lapse(&key, lapsed_at);
         }
     }
+    let mut due = Vec::new();
     for queued in records::queued_payments(tree).take(most) {
         let (queued, key, stamp_ms) = queued?;
         if !is_up((queued, stamp_ms), now) {
             break;
         }
-        let Some(record) = records::payment(tree, &key)?.filter(|_| !is_written(&key)) else { continue };
-        changes.forget_payment(&key, queued);
-        let list = records::payment_list(tree, &key)?;
-        let latest = records::latest_of_list(tree, list)?.filter(|latest| latest.0 > queued);
+        due.extend((!is_written(&key)).then_some((key, (queued, stamp_ms))));
+    }
+    let_lapse(changes, tree, now, &due)
+}
+
+/// Lets the records under some keys lapse, each of which was queued at the moment given, unless it is to be kept longer.
+///
+/// They lie all over the range, which may be on the disk, so they are read together.
+fn let_lapse(changes: &mut Changes, tree: &Tree, now: Moment, due: &[(Hash, Moment)]) -> Result<(), Fault> {
+    let keys = || due.iter().map(|(key, _)| key);
+    let found = records::payments_under(tree, keys())?.into_iter().zip(records::payment_lists(tree, keys())?);
+    for (&(ref key, (queued, stamp_ms)), (record, list)) in due.iter().zip(found) {
+        let Some(record) = record else { continue };
+        changes.forget_payment(key, queued);
+        let latest = list.and_then(|(_, latest)| latest).filter(|latest| latest.0 > queued);
         // If the chain's clock has gone back, the record would keep all later ones at the head of the queue.
         match latest.or((stamp_ms > now.1).then_some(now)) {
-            Some(kept_from) => changes.payment(&key, &PaymentRecord { kept_from, ..record }),
+            Some(kept_from) => changes.payment(key, &PaymentRecord { kept_from, ..record }),
             None => {
-                changes.lapsed_payment(&key, &PaymentRecord { kept_from: (now.0, stamp_ms), ..record });
-                list.inspect(|list| changes.unlist_payment(&key, list));
+                changes.lapsed_payment(key, &PaymentRecord { kept_from: (now.0, stamp_ms), ..record });
+                list.inspect(|(list, _)| changes.unlist_payment(key, list));
             }
         }
     }
