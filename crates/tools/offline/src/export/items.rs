@@ -33,8 +33,7 @@ pub fn write_all<T: Send>(
     write: &mut impl FnMut(T) -> Result<(), Error>,
 ) -> Result<Option<String>, Error> {
     logic.hasten_for(tree)?;
-    let again = if logic.folds() { 0 } else { tree.totals(Range::Entries).items };
-    let meter = Meter::new("exporting", ledger_items(tree) + again, "items");
+    let meter = Meter::new("exporting", ledger_items(tree), "items");
     let items = Items { tree, logic, members, meter, render };
     let (mut first, mut accounts) = (None, 0);
     let work = |units: Vec<Unit>| items.of_accounts(&units);
@@ -47,6 +46,9 @@ pub fn write_all<T: Send>(
         write(following)
     })?;
     if !logic.folds() {
+        drop(items.meter);
+        let meter = Meter::new("exporting the entries", tree.totals(Range::Entries).items, "items");
+        let items = Items { meter, ..items };
         scan(tree, Range::Entries, |entries| items.of_entries(entries), write)?;
     }
     Ok(first.map(|loss| format!("{loss} (such accounts: {accounts})")))
