@@ -137,3 +137,5 @@ Every decision, roughly in order of time. A later one can replace an earlier one
 | [room-and-leases.md](room-and-leases.md) | What room a migration needs, and who gives way |
 | [weight-beyond-the-cache.md](weight-beyond-the-cache.md) | What a call weighs on a ledger beyond the page cache |
 | [what-an-export-lacks.md](what-an-export-lacks.md) | What an export lacks |
+| [export-in-one-pass.md](export-in-one-pass.md) | An export prints the rows that it checks |
+| [what-is-left-in-a-block.md](what-is-left-in-a-block.md) | What is left in a block |
