@@ -4,7 +4,7 @@
 //! These are only hints. The block takes whatever calls it would have taken, and no result depends on them.
 
 use super::{Heads, Jobs, WorkLog};
-use crate::{env::Env, priority::aside, voting::Voting};
+use crate::{chain::Chain, env::Env, priority::aside, voting::Voting};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use std::{
@@ -13,10 +13,12 @@ use std::{
     sync::Arc,
     time::Duration,
 };
+use stepwise_chain::Data;
 use stepwise_consensus::Link;
-use stepwise_engine::{Named, State};
+use stepwise_engine::{Fault, Named, State};
 use stepwise_host::panics::contain;
 use stepwise_producer::pace::fuse;
+use stepwise_state::{Range, Store};
 use stepwise_types::{Height, PublicKey, Transaction, encode};
 use tokio::sync::{Notify, broadcast};
 
@@ -79,6 +81,7 @@ impl Heard {
 /// Gives and follows hints.
 pub struct Hints {
     env: Arc<Env>,
+    chain: Arc<Chain>,
     voting: Arc<Voting>,
     heads: Arc<Heads>,
     jobs: Arc<Jobs>,
@@ -92,13 +95,14 @@ pub struct Hints {
 impl Hints {
     pub fn new(
         env: Arc<Env>,
+        chain: Arc<Chain>,
         voting: Arc<Voting>,
         heads: Arc<Heads>,
         jobs: Arc<Jobs>,
         work: Arc<WorkLog>,
     ) -> Self {
         let (heard, has_heard) = Default::default();
-        Self { env, voting, heads, jobs, work, heard, has_heard, given: broadcast::Sender::new(8) }
+        Self { env, chain, voting, heads, jobs, work, heard, has_heard, given: broadcast::Sender::new(8) }
     }
 
     /// Has all validators load what these calls name, for this leader's block on `parent`.
@@ -117,7 +121,7 @@ impl Hints {
         let Some(hint) = message.strip_prefix(&TAG) else { return false };
         let (view, committee) = (self.voting.view(), self.voting.committee());
         if let Some(view) = committee.and_then(|it| (view..=view + 1).find(|view| it.leader(*view) == peer))
-            && self.heard.lock().entry(view).or_default().has_room_for(message)
+            && self.of_view(view, |heard| heard.has_room_for(message))
             && let Ok(hint) = borsh::from_slice::<Hint>(hint)
         {
             self.work.note_ahead(hint.height, Duration::ZERO, message.len());
@@ -128,8 +132,14 @@ impl Hints {
 
     fn take(&self, view: u64, hint: Hint) {
         let transfers = self.heads.get().map_or(0, |head| head.state.limits().transfers());
-        self.heard.lock().entry(view).or_default().add(hint, transfers);
+        self.of_view(view, |heard| heard.add(hint, transfers));
+    }
+
+    /// Changes what was heard in a view. The follower then wakes, and forgets earlier ones.
+    fn of_view<T>(&self, view: u64, change: impl FnOnce(&mut Heard) -> T) -> T {
+        let result = change(self.heard.lock().entry(view).or_default());
         self.has_heard.notify_one();
+        result
     }
 
     /// Sends this validator's hints, and follows those of the leader.
@@ -157,7 +167,8 @@ impl Hints {
         loop {
             let view = self.voting.view();
             if let Some((parent, named)) = self.next_piece(view) {
-                let (_, time) = self.work_on(&parent, move |parent| parent.load_named(named)).await;
+                let store = self.chain.data().and_then(Data::store);
+                let (_, time) = self.work_on(&parent, move |parent| load(store, parent, named)).await;
                 self.heard.lock().entry(view).or_default().time += time;
             } else if self.heard.lock().values().any(|heard| !heard.waiting.is_empty()) {
                 self.env.host.timeout(self.env.tick(), self.has_heard.notified()).await;
@@ -196,6 +207,14 @@ impl Hints {
         self.work.note_ahead(parent.height() + 1, time, 0);
         (result, time)
     }
+}
+
+/// Where nearly all headers are in memory, looking them up would only do the block's work twice.
+fn load(store: Option<Store>, parent: &State, mut named: Named) -> Result<(), Fault> {
+    if store.is_some_and(|it| it.header_memory_bytes() >= parent.tree().totals(Range::Headers).bytes) {
+        named.headers.clear();
+    }
+    parent.load_named(named)
 }
 
 #[cfg(test)]

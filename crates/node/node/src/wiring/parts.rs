@@ -80,7 +80,7 @@ impl Parts {
         let jobs = part!(Jobs::new(env, life, heads, work, commits, news));
         let warmth = part!(Warmth::new(env, chain, life, jobs, work));
         let reader = part!(Reader::new(env, voting, heads, jobs));
-        let hints = part!(Hints::new(env, voting, heads, jobs, work));
+        let hints = part!(Hints::new(env, chain, voting, heads, jobs, work));
         let finalizer = part!(Finalizer::new(env, chain, life, commits, jobs, warmth));
 
         let messages = part!(Messages::new(chain, life, voting, protocols, heads));
