@@ -1,6 +1,6 @@
 //! Presents an [`App`] to the library.
 
-use super::screen::Screen;
+use super::{screen::Screen, supply::Supply};
 use crate::{
     app::{Ancestors, App},
     gate::Gate,
@@ -22,6 +22,7 @@ pub struct Adapter {
     pub gate: Gate,
     pub pacer: Arc<Pacer>,
     pub screen: Arc<Screen>,
+    pub supply: Arc<Supply>,
     /// As in [`crate::Seat`].
     pub kept: Arc<[(Hash, Option<Arc<Block>>)]>,
 }
@@ -82,6 +83,7 @@ impl Application<Context> for Adapter {
         (_, origin): (Context, Origin),
         mut ancestry: impl Ancestry<Envelope>,
     ) -> bool {
+        self.supply.rebuilt(origin.round.view().get());
         let (Some(envelope), Some(parent)) = (ancestry.next().await, ancestry.next().await) else {
             return pending().await;
         };

@@ -9,6 +9,8 @@ mod outlet;
 mod relay;
 mod repair;
 mod screen;
+mod suppliers;
+mod supply;
 
 use crate::{
     app::App,
@@ -69,6 +71,7 @@ use stepwise_host::{
     runtime::{BUFFER_BYTES, Context, page_cache},
 };
 use stepwise_types::{Block, Hash, Header};
+use supply::{Dispatch, Receipts, Supply};
 use tokio::sync::oneshot;
 
 const MAILBOX: NonZeroUsize = NZUsize!(256);
@@ -115,7 +118,8 @@ impl Parts {
         ready: oneshot::Sender<(Marshal, oneshot::Sender<()>)>,
     ) {
         let (start, floor) = self.origins().await;
-        let (shards_task, shards) = self.start_shards(&context, channels.shards);
+        let supply = self.start_supply(&context, channels.shards.0, channels.orders);
+        let (shards_task, shards) = self.start_shards(&context, &supply, channels.shards.1);
         let (marshal_task, marshal) =
             self.start_marshal(&context, start, shards.clone(), channels.block_repair).await;
         let (signal, signalled) = oneshot::channel();
@@ -128,6 +132,7 @@ impl Parts {
                 gate: self.gate.clone(),
                 pacer: self.pacer.clone(),
                 screen: screen.clone(),
+                supply: supply.clone(),
                 kept: self.kept.clone().into(),
             },
             marshal,
@@ -142,7 +147,7 @@ impl Parts {
             if signalled.await.is_err() {
                 std::future::pending().await
             }
-            self.run_simplex(context, automaton, floor, channels).await
+            self.run_simplex(context, automaton, floor, supply, channels).await
         });
         context
             .watch_over(vec![
@@ -178,7 +183,20 @@ impl Parts {
         }
     }
 
-    fn start_shards(&self, context: &Context, channel: (Sender, Inbox)) -> (Handle<()>, Shards) {
+    fn start_supply(
+        &self,
+        context: &Context,
+        shards: Sender,
+        (orders, inbox): (Sender, Inbox),
+    ) -> Arc<Supply> {
+        let (host, committee, pacer) = (self.host.clone(), self.committee.clone(), self.pacer.clone());
+        let supply = Arc::new(Supply::new(host, committee, self.index, pacer, [shards, orders]));
+        let running = supply.clone();
+        context.child("supply").spawn(|_| async move { running.run(inbox).await });
+        supply
+    }
+
+    fn start_shards(&self, context: &Context, supply: &Arc<Supply>, inbox: Inbox) -> (Handle<()>, Shards) {
         let config = shards::Config {
             scheme_provider: self.schemes(),
             blocker: self.oracle.clone(),
@@ -191,7 +209,7 @@ impl Parts {
         };
         let (engine, mailbox) =
             shards::Engine::<_, _, _, _, Code, Sha256, Envelope, _, _>::new(context.child("shards"), config);
-        (engine.start(channel), mailbox)
+        (engine.start((Dispatch(supply.clone()), Receipts { inbox, supply: supply.clone() })), mailbox)
     }
 
     fn archive<C>(&self, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {
@@ -282,6 +300,7 @@ impl Parts {
         context: Context,
         automaton: Screened<Automaton>,
         floor: Floor<Scheme, Commitment>,
+        supply: Arc<Supply>,
         [votes, certificates, repair]: [(Sender, Inbox); 3],
     ) {
         let context = for_votes(context, &self.prefix).await.expect("cannot open the vote journal");
@@ -293,6 +312,7 @@ impl Parts {
             pacer: pacer.clone(),
             progress: progress.clone(),
             attendance: attendance.clone(),
+            supply,
             app,
         };
         if matches!(floor, Floor::Genesis(_)) {

@@ -1,5 +1,6 @@
 //! Follows what simplex reports, for the pacer, the certificates and the app.
 
+use super::supply::Supply;
 use crate::{
     app::App,
     attendance::Attendance,
@@ -22,6 +23,7 @@ pub struct Observer {
     pub pacer: Arc<Pacer>,
     pub progress: Arc<Progress>,
     pub attendance: Arc<Attendance>,
+    pub supply: Arc<Supply>,
     pub app: Arc<dyn App>,
 }
 
@@ -29,6 +31,7 @@ impl Observer {
     pub fn enter(&self, view: u64, after_block: bool) {
         if self.pacer.enter(view, after_block) {
             self.app.entered(self.committee.chain_view(view));
+            self.supply.entered(view);
             self.end_if_hopeless();
             self.end_if_leaderless();
         }
@@ -56,6 +59,7 @@ impl Reporter for Observer {
         match activity {
             Activity::Notarize(vote) => {
                 pacer.heard(view, vote.signer().into());
+                self.supply.proposed(view);
                 progress.certificates().saw(Vote::Notarize(vote));
             }
             Activity::Finalize(vote) => progress.certificates().saw(Vote::Finalize(vote)),
@@ -66,6 +70,7 @@ impl Reporter for Observer {
             }
             Activity::Notarization(certificate) => {
                 progress.certificates().certified(Certificate::Notarization(certificate));
+                self.supply.proposed(view);
                 pacer.notarized(view);
             }
             Activity::Certification(_) => self.enter(view + 1, true),

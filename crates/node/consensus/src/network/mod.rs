@@ -35,7 +35,7 @@ use side::{Sides, Switch};
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 use stepwise_host::{Host, runtime::Context};
 use stepwise_types::{Genesis, PublicKey, limits::MAX_BLOCK_BYTES};
-use terms::{MOVES, Sorter};
+use terms::{MOVES, ORDERS, Sorter};
 use tokio::sync::watch;
 
 /// Any clock will do. A handshake is safe against replay without its timestamp, and ours comes from the
@@ -73,6 +73,7 @@ pub(crate) struct Channels {
     pub certificates: (Sender, Inbox),
     pub certificate_repair: (Sender, Inbox),
     pub shards: (Sender, Inbox),
+    pub orders: (Sender, Inbox),
     pub block_repair: (Sender, Inbox),
 }
 
@@ -243,6 +244,7 @@ impl Transport {
             certificate_repair: certificate_repair.open(term, SMALL),
             // The library would buffer a "shard" as large as a whole block from every peer.
             shards: shards.open(term, LARGE / (committee.faults() + 1) + SMALL),
+            orders: shards.open(ORDERS, SMALL),
             block_repair: block_repair.open(term, LARGE),
         };
         (channels, self.open_roll_call(committee))

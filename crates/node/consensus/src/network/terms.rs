@@ -18,6 +18,9 @@ use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
 /// Announcements of new addresses share the roll call's channel, tagged with this number, which no term reaches.
 pub const MOVES: u64 = u64::MAX;
 
+/// Orders for shards share the shards' channel in the same way. 0.9.0 drops them, as it does any other term's messages.
+pub const ORDERS: u64 = u64::MAX - 1;
+
 const MARKER: &[u8; 8] = b"\xffterm\xff\x00\xff";
 const TAG_BYTES: usize = MARKER.len() + size_of::<u64>();
 

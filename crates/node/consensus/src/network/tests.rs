@@ -144,7 +144,7 @@ fn the_channels_numbers_are_pinned() {
         }
         sim.host().sleep(Duration::from_secs(1)).await;
 
-        let Channels { votes, certificates, certificate_repair, shards, block_repair } =
+        let Channels { votes, certificates, certificate_repair, shards, block_repair, .. } =
             network.open(committee).0;
         let library = [votes, certificates, certificate_repair, shards, block_repair].map(|(_, inbox)| inbox);
         let own = [network.roll_call, links.transactions, links.governance, links.pace, links.sync];

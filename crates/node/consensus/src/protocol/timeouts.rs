@@ -73,6 +73,11 @@ impl Timeouts {
         self.leader() + self.certify
     }
 
+    /// How long a validator waits for the shards that it has chosen, before it asks for all. It is then still in time.
+    pub fn shards(&self) -> Duration {
+        (self.build * 3 / 4).max(self.grace)
+    }
+
     /// A leader that has been silent for this long is skipped at once.
     pub fn skip(&self) -> Duration {
         self.view() + self.retry

@@ -4,7 +4,10 @@ use crate::toy::{self, Behaviour, Entry, Ledger, Term, Toy};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 use stepwise_consensus::{Committee, Keys, Status, Voter, Wait};
-use stepwise_host::sim::{self, DiskImage, Machine, SignedVote, Sim};
+use stepwise_host::{
+    Host,
+    sim::{self, DiskImage, Machine, SignedVote, Sim},
+};
 use stepwise_signer::MemoryWitness;
 use stepwise_types::{Genesis, Hash, Height, PublicKey};
 
@@ -19,6 +22,8 @@ pub struct Node {
     pub witness: MemoryWitness,
     pub behaviour: Arc<Mutex<Behaviour>>,
     pub voter: Arc<Mutex<Option<Voter>>>,
+    /// That of its latest start.
+    pub host: Arc<Mutex<Option<Host>>>,
 }
 
 /// Both of a node's stores at one moment.
@@ -79,6 +84,7 @@ impl Node {
             ledger: Ledger::default(),
             behaviour: Arc::default(),
             voter: Arc::default(),
+            host: Arc::default(),
         }
     }
 
@@ -107,12 +113,12 @@ impl Node {
 impl Cluster {
     pub fn start(&self, indexes: impl IntoIterator<Item = usize>) {
         for index in indexes {
-            let Node { machine, keys, ledger, witness, behaviour, voter } = self.nodes[index].clone();
+            let Node { machine, keys, ledger, witness, behaviour, voter, .. } = self.nodes[index].clone();
             let peers = self
                 .nodes
                 .iter()
                 .map(|node| (node.keys.identity.public(), node.machine.address().to_string()));
-            let host = machine.boot();
+            let host = self.nodes[index].host.lock().insert(machine.boot()).clone();
             let (terms, genesis) = (self.terms.clone(), self.genesis.clone());
             let toy = Toy {
                 terms,

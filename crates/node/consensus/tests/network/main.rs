@@ -11,6 +11,7 @@ mod random_faults;
 mod random_marks;
 mod reboots;
 mod restores;
+mod shards;
 mod steady;
 mod tcp;
 mod terms;
