@@ -1,4 +1,4 @@
-"""Finds whether four validators carry a rate of standard traffic, with every answer checked.
+"""Finds whether some validators carry a rate of standard traffic, with every answer checked.
 
 They run marrow-v2, or with `--migrate` they migrate to it. The figures leave out the first blocks, in which
 caches are cold. With `--salaries`, one member pays a file beside that traffic. docs/reference/performance.md has the results.
@@ -20,7 +20,8 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from network import Network
+from driver import request
+from network import VALIDATORS, Network
 from traffic import CALLS_PER_TRANSFER, CODE, processor_seconds
 from uneven import PERIOD_MS, withhold
 
@@ -80,6 +81,7 @@ class Capacity(Network):
         while last["height"] < first - 1:
             last = next(chain)
         before = sum(map(processor_seconds, self.validators), Counter[str]())
+        sent = self.sent_bytes()
         paying = threading.Thread(target=self.pay_salaries if self.salaries else None)
         paying.start()
         last = next(chain)
@@ -90,13 +92,19 @@ class Capacity(Network):
         ):
             last = next(chain)
         spent = sum(map(processor_seconds, self.validators), Counter[str]()) - before
+        sent = self.sent_bytes() - sent
         load.send_signal(signal.SIGINT)
         heights = range(first, last["height"] + 1)
+        print(f"a validator sent its peers {sent / len(heights) / len(self.apis) / 1e6:.1f} MB a block")
         # After an overload, the report takes minutes.
         votes = self.votes(heights)
         medians = (f"{part}={statistics.median_low(it.get(part, 0) for it in votes)}" for part in PARTS)
         print("a voter's median block:", *medians, flush=True)
         return self.finish(load), heights, spent
+
+    def sent_bytes(self) -> float:
+        metrics = "".join(request(f"{api}/metrics") for api in self.apis)
+        return sum(map(float, re.findall(r"(?m)^stepwise_peer_sent_bytes_total (\S+)", metrics)))
 
     def votes(self, heights: range) -> list[dict[str, int]]:
         """What those blocks took on the validators that did not lead them."""
@@ -106,7 +114,7 @@ class Capacity(Network):
         return [block for block in blocks if block["height"] in heights]
 
 
-def show(report: Any, heights: range, spent: Counter[str]) -> None:
+def show(report: Any, heights: range, spent: Counter[str], validators: int) -> None:
     loaded = [block for block in report["blocks"] if block["finality_ms"]]
     each = (f"{it['transactions'] // 1000}/{it['finality_ms']['p99'] / 1000:.1f}" for it in loaded)
     print("thousand calls and p99 of each block:", *each)
@@ -118,7 +126,8 @@ def show(report: Any, heights: range, spent: Counter[str]) -> None:
         f"{len(heights)} blocks in {seconds:.0f} s carried {calls / CALLS_PER_TRANSFER / seconds:.0f} transfers a "
         f"second; p99 {statistics.median(p99s):.0f} ms in the median block and {max(p99s):.0f} in the worst"
     )
-    print("core µs a call:", *(f"{name}={1e6 * time / calls / 4:.1f}" for name, time in spent.most_common(7)))
+    costs = (f"{name}={1e6 * time / calls / validators:.1f}" for name, time in spent.most_common(7))
+    print("core µs a call:", *costs)
     problems = Counter(problem["check"] for problem in report["problems"])
     print(
         f"writes {report['writes']['final']} of {report['writes']['submitted']}, reads {report['reads']['checked']}; "
@@ -134,6 +143,7 @@ def main() -> int:
     parser.add_argument(
         "--capacity", type=int, help="the chain's, which must hold that rate (the default one)"
     )
+    parser.add_argument("--validators", type=int, default=VALIDATORS, help="validators (%(default)s)")
     parser.add_argument("--cores", type=int, default=2, help="for each validator (%(default)s)")
     parser.add_argument("--migrate", action="store_true", help="measure the blocks from H to F")
     parser.add_argument("--envelopes", action="store_true", help="send each member's calls together")
@@ -152,7 +162,7 @@ def main() -> int:
 
     with contextlib.ExitStack() as cleanup:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="stepwise-bench-")))
-        network = Capacity(options.binary.resolve(), options.cores, folder, cleanup)
+        network = Capacity(options.binary.resolve(), options.cores, folder, cleanup, options.validators)
         network.client = (options.client or options.binary).resolve()
         network.has_slow, network.capacity = options.slow, options.capacity
         network.packing = ("--envelopes",) * options.envelopes + ("--payment-ids",) * options.payment_ids
@@ -165,7 +175,7 @@ def main() -> int:
             network.write_salaries()
         blocks = None if options.migrate else options.blocks
         report, heights, spent = network.run(options.rate, options.warm_blocks, blocks)
-        show(report, heights, spent)
+        show(report, heights, spent, options.validators)
     return 3 if report["problems"] else 0
 
 

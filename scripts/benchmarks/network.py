@@ -1,4 +1,4 @@
-"""Validators on one Linux machine, each on cores of its own, and the commands that drive them."""
+"""Validators on one Linux machine, each on cores of its own if there are enough, and the commands that drive them."""
 
 import contextlib
 import json
@@ -38,8 +38,10 @@ class Network:
         # Transfers a second, if not the default.
         self.capacity: int | None = None
         cores = sorted(os.sched_getaffinity(0))
-        self.validator_cores = [cores[index * each : (index + 1) * each] for index in range(validators)]
-        self.client_cores = cores[validators * each :] or cores
+        # Too many validators share sets of cores, and leave one to the clients.
+        sets = validators if validators * each <= len(cores) else max(1, len(cores) // each - 1)
+        self.validator_cores = [cores[index % sets * each :][:each] for index in range(validators)]
+        self.client_cores = cores[sets * each :] or cores
         self.log = cleanup.enter_context((folder / "stderr.log").open("w"))
         self.apis: list[str] = []
         self.homes: list[Path] = []
