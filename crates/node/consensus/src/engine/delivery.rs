@@ -1,5 +1,6 @@
 //! Hands final blocks to the node in order, wherever the library's own progress stands.
 
+use super::supply::Supply;
 use crate::{
     app::App,
     progress::Progress,
@@ -30,14 +31,15 @@ pub struct Delivery {
     /// The height of the block that the term follows.
     base: u64,
     progress: Arc<Progress>,
+    supply: Arc<Supply>,
     /// The library waits for one block at a time, so a new one means that it gave up on the last.
     offered: Arc<Mutex<Option<Offer>>>,
     arrival: Arc<Notify>,
 }
 
 impl Delivery {
-    pub fn new(host: Host, base: u64, progress: Arc<Progress>) -> Self {
-        Self { host, base, progress, offered: Arc::default(), arrival: Arc::default() }
+    pub fn new(host: Host, base: u64, progress: Arc<Progress>, supply: Arc<Supply>) -> Self {
+        Self { host, base, progress, supply, offered: Arc::default(), arrival: Arc::default() }
     }
 
     /// The library counts from the block that the term follows.
@@ -120,6 +122,8 @@ impl Reporter for Delivery {
         match update {
             Update::Tip(_, height, _) => self.progress.certificates().heard_of(self.base + height.get()),
             Update::Block(envelope, acknowledgement) => {
+                // A block that others have made final first is never shown to this validator as a proposal.
+                self.supply.rebuilt(envelope.inner().origin.round.view().get());
                 *self.offered.lock() = Some((envelope.inner().block.clone(), acknowledgement));
                 self.arrival.notify_one();
             }

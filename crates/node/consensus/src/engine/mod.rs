@@ -121,7 +121,7 @@ impl Parts {
         let supply = self.start_supply(&context, channels.shards.0, channels.orders);
         let (shards_task, shards) = self.start_shards(&context, &supply, channels.shards.1);
         let (marshal_task, marshal) =
-            self.start_marshal(&context, start, shards.clone(), channels.block_repair).await;
+            self.start_marshal(&context, start, shards.clone(), supply.clone(), channels.block_repair).await;
         let (signal, signalled) = oneshot::channel();
         let _ = ready.send((marshal.clone(), signal));
         let screen = Arc::new(Screen::new(self.app.clone(), self.host.clone(), self.committee.faults()));
@@ -233,6 +233,7 @@ impl Parts {
         context: &Context,
         start: Start<Scheme, Commitment, Arc<CodedBlock<Envelope, Code, Sha256>>>,
         shards: Shards,
+        supply: Arc<Supply>,
         channel: (Sender, Inbox),
     ) -> (Handle<()>, Marshal) {
         let packed = for_blocks(context.child("packed"), &self.prefix).await;
@@ -288,7 +289,7 @@ impl Parts {
         };
         let channel = (channel.0, Repairs::new(channel.1, self.app.clone()));
         let resolver = marshal::resolver::p2p::init(context.child("repair"), config, channel);
-        let delivery = Delivery::new(self.host.clone(), self.committee.base(), self.progress.clone());
+        let delivery = Delivery::new(self.host.clone(), self.committee.base(), self.progress.clone(), supply);
         let task = actor.start(delivery.clone(), shards, resolver);
         let (app, mailbox) = (self.app.clone(), marshal.clone());
         context.child("delivery").spawn(|_| delivery.run(app, mailbox));
