@@ -110,17 +110,23 @@ pub(crate) fn on_trial_threads<T: Send>(work: impl FnOnce() -> T + Send) -> (T, 
 /// sweep step, or be run from inside one. Work on few `transactions` is never parallel, and wakes no thread.
 /// The caller must contain a panic.
 pub(crate) fn aside<T: Send>(transactions: usize, work: impl FnOnce() -> T + Send) -> T {
-    static THREADS: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
-        let builder = rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
-        let builder = builder.thread_name(|index| format!("aside-{index}"));
-        let start = |_| {
-            give_way_to_blocks();
-            panics::mark_helper();
-        };
-        builder.start_handler(start).build().expect("threads can be started")
-    });
-    if transactions <= CALLS_PER_THREAD || is_simulating() { work() } else { THREADS.install(work) }
+    if transactions <= CALLS_PER_THREAD || is_simulating() { work() } else { ASIDE.install(work) }
 }
+
+/// The same for any amount of work. It also gives the processor time that those threads took meanwhile.
+pub(crate) fn timed_aside<T: Send>(work: impl FnOnce() -> T + Send) -> (T, Duration) {
+    if is_simulating() { (work(), Duration::ZERO) } else { timed_on(&ASIDE, work) }
+}
+
+static ASIDE: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let builder = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
+    let builder = builder.thread_name(|index| format!("aside-{index}"));
+    let start = |_| {
+        give_way_to_blocks();
+        panics::mark_helper();
+    };
+    builder.start_handler(start).build().expect("threads can be started")
+});
 
 /// Starts `work` on a pool of threads that run only where a core has nothing else to do, so nothing may wait for it.
 /// A block always keeps one core busy. On a machine with no more, the work is dropped.

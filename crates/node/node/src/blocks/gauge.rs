@@ -59,6 +59,12 @@ impl Gauge {
     }
 }
 
+/// The part of some work's `time` that a block would not have taken for it, since that keeps all `cores` busy. Whatever
+/// exceeds the `core_time` may have gone on the disk, and so still counts.
+pub fn slack(time: Duration, core_time: Duration, cores: usize) -> Duration {
+    time.min(core_time).saturating_sub(core_time / cores as u32)
+}
+
 fn median<T: Ord>(values: impl Iterator<Item = T>) -> Option<T> {
     let mut values = Vec::from_iter(values);
     values.sort();
@@ -91,6 +97,13 @@ mod tests {
     fn the_time_of_an_empty_block_is_not_multiplied() {
         assert_eq!(carries(&[(3, 0, 100), (5, 2, 250)]), Some(6_600));
         assert_eq!(carries(&[(3, 0, 1_000), (5, 2, 1_100)]), Some(0));
+    }
+
+    #[test]
+    fn work_ahead_counts_as_if_it_had_all_cores_and_with_its_waits() {
+        let ms = Duration::from_millis;
+        let counted = [100, 150, 200, 900].map(|time| ms(time) - slack(ms(time), ms(200), 2));
+        assert_eq!(counted, [100, 100, 100, 800].map(ms));
     }
 
     #[test]

@@ -3,8 +3,8 @@
 //! A leader names the records of the calls that wait in its pool, in rounds, and all validators bring those into memory.
 //! These are only hints. The block takes whatever calls it would have taken, and no result depends on them.
 
-use super::{Heads, Jobs, WorkLog};
-use crate::{chain::Chain, env::Env, priority::aside, voting::Voting};
+use super::{Heads, Jobs, WorkLog, gauge::slack};
+use crate::{chain::Chain, env::Env, priority::timed_aside, voting::Voting};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use std::{
@@ -201,10 +201,15 @@ impl Hints {
         let host = self.env.host.clone();
         let timed = move |parent: &State| {
             let start = host.elapsed();
-            (contain(|| aside(usize::MAX, || work(parent))).ok(), host.elapsed().saturating_sub(start))
+            (contain(|| timed_aside(|| work(parent))).ok(), host.elapsed().saturating_sub(start))
         };
-        let (result, time) = self.env.blocking(parent, timed).await;
+        let (done, time) = self.env.blocking(parent, timed).await;
+        let (result, core_time) = done.unzip();
         self.work.note_ahead(parent.height() + 1, time, 0);
+        self.work.note_slack(
+            parent.height() + 1,
+            slack(time, core_time.unwrap_or_default(), rayon::current_num_threads()),
+        );
         (result, time)
     }
 }

@@ -36,10 +36,19 @@ struct Log {
     /// That block's, or the last one's.
     load: Load,
     gauge: Gauge,
-    /// The time and the bytes of the hints for blocks that are not written yet.
-    ahead: BTreeMap<Height, (Duration, u64)>,
+    /// For the blocks that are not written yet.
+    ahead: BTreeMap<Height, Ahead>,
     /// The latest first.
     weighed: VecDeque<Weighed>,
+}
+
+/// What has gone on the hints for one block.
+#[derive(Clone, Copy, Default)]
+struct Ahead {
+    time: Duration,
+    /// The [part](super::gauge::slack) of that time which the block would not have taken.
+    slack: Duration,
+    bytes: u64,
 }
 
 /// One block's calls, their weight and their room.
@@ -67,20 +76,25 @@ impl WorkLog {
 
     /// Notes some time and bytes that have gone on hints for a block.
     pub(super) fn note_ahead(&self, height: Height, time: Duration, bytes: usize) {
+        self.change_ahead(height, |it| (it.time, it.bytes) = (it.time + time, it.bytes + bytes as u64));
+    }
+
+    /// Notes a part of that time which the gauge leaves out.
+    pub(super) fn note_slack(&self, height: Height, slack: Duration) {
+        self.change_ahead(height, |it| it.slack += slack);
+    }
+
+    fn change_ahead(&self, height: Height, change: impl FnOnce(&mut Ahead)) {
         let last = self.life.height();
         if (last + 1..=last + HINTED_BLOCKS).contains(&height) {
-            let mut log = self.log.lock();
-            let sums = log.ahead.entry(height).or_default();
-            *sums = (sums.0 + time, sums.1 + bytes as u64);
+            change(self.log.lock().ahead.entry(height).or_default());
         }
     }
 
     /// Adds those to the rest of the work on a block.
     pub(super) fn with_ahead(&self, height: Height, work: Work) -> Work {
-        let mut log = self.log.lock();
-        let (ahead, ahead_bytes) = log.ahead.remove(&height).unwrap_or_default();
-        log.ahead.retain(|later, _| *later > height);
-        Work { ahead, ahead_bytes, ..work }
+        let Ahead { time, bytes, .. } = self.log.lock().ahead.get(&height).copied().unwrap_or_default();
+        Work { ahead: time, ahead_bytes: bytes, ..work }
     }
 
     /// Notes what a final block's calls have weighed.
@@ -120,9 +134,12 @@ impl WorkLog {
             log.work.pop_first();
         }
         let load = log.load;
+        let slack = log.ahead.get(&height).map_or(Duration::ZERO, |it| it.slack);
+        log.ahead.retain(|later, _| *later > height);
         // A block whose leader gives no hints has to do their work too, and no live block is spared its signatures.
         if !work.trusted_seal {
-            log.gauge.record(height, load, work.total() - work.sweep + work.ahead, budget);
+            let time = work.total() - work.sweep + work.ahead.saturating_sub(slack);
+            log.gauge.record(height, load, time, budget);
         }
         log.storing = None;
         drop(log);
