@@ -139,3 +139,5 @@ Every decision, roughly in order of time. A later one can replace an earlier one
 | [what-an-export-lacks.md](what-an-export-lacks.md) | What an export lacks |
 | [export-in-one-pass.md](export-in-one-pass.md) | An export prints the rows that it checks |
 | [what-is-left-in-a-block.md](what-is-left-in-a-block.md) | What is left in a block |
+| [declining-shards.md](declining-shards.md) | A validator declines the shards that it does not need |
+| [work-ahead.md](work-ahead.md) | Moving a block's work into the idle part of its slot |
