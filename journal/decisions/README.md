@@ -141,3 +141,4 @@ Every decision, roughly in order of time. A later one can replace an earlier one
 | [what-is-left-in-a-block.md](what-is-left-in-a-block.md) | What is left in a block |
 | [declining-shards.md](declining-shards.md) | A validator declines the shards that it does not need |
 | [work-ahead.md](work-ahead.md) | Moving a block's work into the idle part of its slot |
+| [sealed-signatures.md](sealed-signatures.md) | Who may leave a block's signatures to its seal |

@@ -5,7 +5,6 @@
 
 use super::shares::SPARE_BYTES;
 use crate::memory::available_memory_bytes;
-use parking_lot::Mutex;
 use std::hint::black_box;
 
 /// The smallest page of memory.
@@ -20,9 +19,6 @@ const STATE_PER_HEAP: u64 = 2;
 ///
 /// It stops once the memory `is_wanted`. A block that ran meanwhile would find it taken, and make the heap grow for good.
 pub fn reserve(bytes: u64, state_bytes: u64, is_wanted: impl Fn() -> bool) {
-    // Two at once would touch twice as much.
-    static TURN: Mutex<()> = Mutex::new(());
-    let _turn = TURN.lock();
     let room = available_memory_bytes().unwrap_or(u64::MAX).saturating_sub(SPARE_BYTES);
     let pieces = bytes.min(state_bytes / STATE_PER_HEAP).min(room / 2) / PIECE_BYTES;
     let touched = |_| {

@@ -44,8 +44,6 @@ fn read(life: &Life, block: &Block) -> Option<()> {
     let earlier_state = || life.state().filter(|state| state.height() < block.header.height);
     let transactions = &block.body.transactions;
     let mut named = earlier_state()?.named_by(transactions).ok()?;
-    // The warming goes through the files from the other end.
-    named.headers.reverse();
     while named.count() > 0 {
         earlier_state()?.load_named(named.take(AT_ONCE)).ok()?;
     }

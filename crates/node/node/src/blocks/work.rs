@@ -38,6 +38,8 @@ struct Log {
     gauge: Gauge,
     /// For the blocks that are not written yet.
     ahead: BTreeMap<Height, Ahead>,
+    /// How long such blocks have waited for warm caches.
+    waits: BTreeMap<Height, Duration>,
     /// The latest first.
     weighed: VecDeque<Weighed>,
 }
@@ -91,6 +93,13 @@ impl WorkLog {
         }
     }
 
+    /// Notes that a block has waited so long for warm caches. Several requests for one block wait side by side.
+    pub(super) fn note_wait(&self, height: Height, time: Duration) {
+        let mut log = self.log.lock();
+        let longest = log.waits.entry(height).or_default();
+        *longest = time.max(*longest);
+    }
+
     /// Adds those to the rest of the work on a block.
     pub(super) fn with_ahead(&self, height: Height, work: Work) -> Work {
         let Ahead { time, bytes, .. } = self.log.lock().ahead.get(&height).copied().unwrap_or_default();
@@ -136,6 +145,8 @@ impl WorkLog {
         let load = log.load;
         let slack = log.ahead.get(&height).map_or(Duration::ZERO, |it| it.slack);
         log.ahead.retain(|later, _| *later > height);
+        let work = Work { recovery: work.recovery + log.waits.remove(&height).unwrap_or_default(), ..work };
+        log.waits.retain(|later, _| *later > height);
         // A block whose leader gives no hints has to do their work too, and no live block is spared its signatures.
         if !work.trusted_seal {
             let time = work.total() - work.sweep + work.ahead.saturating_sub(slack);
