@@ -9,7 +9,8 @@ use super::{
 };
 use stepwise_types::{Hash, Leg, Position, capacity::STANDARD_TRANSFER};
 
-/// A block may have to level what a stager does in this part of a slot. The block has all cores for it, and syncs no files.
+/// A block may have to level what a stager does in this part of a slot, which is three quarters of the usual budget.
+/// It is faster at that, since it gives way to nothing and syncs no files.
 const LEVELLED_PART: u64 = 4;
 
 impl Reports {

@@ -82,9 +82,12 @@ impl Piece<'_> {
     /// Brings the first of the `due` stretches level. That spares the block the work, and lets go of files that a commit
     /// has removed. `tree` is the base, with the tiles that the store has in memory.
     pub fn level(&mut self, tree: &Tree, due: &[usize], left: u64) -> Result<(), Fault> {
+        // Reports and waiting blocks see only whole pieces, and levelling takes far longer for its weight than converting.
+        let is_watched = left == 0 || self.work.block_waits;
+        let most_weight = if is_watched { self.units.step_weight } else { self.most_weight() };
         let (units, mut lost) = (self.units, Vec::new());
         for batch in due.chunks(REFRESHED_AT_ONCE) {
-            if self.weight >= self.most_weight() || !lost.is_empty() {
+            if self.weight >= most_weight || !lost.is_empty() {
                 break;
             }
             let fresh = batch.par_iter().map(|index| {
