@@ -9,7 +9,7 @@ These are the fixes to 0.9.0's crashes, losses, wrong answers and leaks, and to 
 - **New with these fixes.** On a chain with over 256 long lives from before protocol 6, [ordinary payments outside envelopes get 503](../bugs/privacy/older-payment-ran-again.md#what-it-shuts-out). A sound schedule with a new key [fails its rehearsal](../bugs/checks/rebuilt-schedule.md).
 - **Wrong rules that pass.** A rebuilt schedule can list new records at a wrong time. A rule that nothing calls passes. A busy validator samples common kinds, and the verdict is then only a caution.
 - **Paying twice.** A retry over HTTP that drops its id; under protocol 6, a leap of the clock or a lying leader; a bank's own copy among over 256 old starts.
-- **Disks.** One control [halted once with 30 MiB over the figure](../bugs/storage/used-ledger-fills-ready-disks.md#what-remains), which is not traced.
+- **Disks.** One control [halted once with 30 MiB over the figure](../bugs/storage/used-ledger-fills-ready-disks.md#a-second-cause), which is not traced.
 - **Accepted payments that expire** in a correction, or behind a new register.
 - **Rows of 0.9.0's limits with neither a fix nor a new test:** L17, L18, L23, L26, L27, L28, L67, L72, L76 and L79.
 - **The budget on 60 machines** was not worked on. Neither were the limits other than the large ledger's weights, which only got tests that are expected to fail.

@@ -238,6 +238,11 @@ impl Node {
         self.0.chain.history()
     }
 
+    /// Whether a migration needs the room of the files that earlier states keep.
+    pub fn is_short_of_room(&self) -> bool {
+        self.0.chain.data().is_some_and(|data| data.is_short_of_room())
+    }
+
     /// Who may seal each height, and the evidence for it.
     pub fn epochs(&self) -> Result<Epochs, Unavailable> {
         self.0.chain.epochs()

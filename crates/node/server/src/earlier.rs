@@ -8,7 +8,8 @@ use stepwise_engine::State;
 use stepwise_types::{Height, api::AT_HEADER};
 use tokio::time::{Instant, timeout};
 
-/// How long a state is kept after the next. Meanwhile the store cannot free what later blocks have replaced.
+/// How long a state is kept after the next. Meanwhile the store cannot free what later blocks have replaced, so
+/// none is kept while a migration is short of room.
 const KEPT_FOR: Duration = Duration::from_secs(2);
 const KEPT_STATES: usize = 16;
 
@@ -51,6 +52,15 @@ impl Earlier {
         };
         self.0.lock().iter().find(|(it, _)| it.height() == height).map_or(latest, |(it, _)| it.clone())
     }
+
+    /// Takes in a state that has just been `replaced`, and gives up those that it may keep no longer.
+    fn advance(&self, replaced: Option<State>, may_keep_any: bool) -> Vec<State> {
+        let mut kept = self.0.lock();
+        kept.extend(replaced.map(|state| (state, Instant::now())));
+        let is_over = |(_, since): &(State, Instant)| !may_keep_any || since.elapsed() >= KEPT_FOR;
+        let ended = kept.partition_point(is_over).max(kept.len().saturating_sub(KEPT_STATES));
+        kept.drain(..ended).map(|(state, _)| state).collect()
+    }
 }
 
 /// Keeps the states that the node has served. It returns only if the node is gone.
@@ -59,14 +69,8 @@ pub async fn follow(app: &App) {
     loop {
         changes.mark_unchanged();
         let latest = app.node.serving().ok();
-        let ended = {
-            let mut kept = app.earlier.0.lock();
-            let replaced = last.filter(|it| latest.as_ref().is_some_and(|new| new.height() > it.height()));
-            kept.extend(replaced.map(|state| (state, Instant::now())));
-            let is_over = |(_, since): &(State, Instant)| latest.is_none() || since.elapsed() >= KEPT_FOR;
-            let ended = kept.partition_point(is_over).max(kept.len().saturating_sub(KEPT_STATES));
-            Vec::from_iter(kept.drain(..ended))
-        };
+        let replaced = last.filter(|it| latest.as_ref().is_some_and(|new| new.height() > it.height()));
+        let ended = app.earlier.advance(replaced, latest.is_some() && !app.node.is_short_of_room());
         if !ended.is_empty() {
             // Freeing a large block's state would stall the thread that serves.
             drop(tokio::task::spawn_blocking(move || drop(ended)));
@@ -75,5 +79,23 @@ pub async fn follow(app: &App) {
         if let Ok(Err(_)) = timeout(KEPT_FOR / 4, changes.changed()).await {
             return;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use stepwise_fixtures::ledger::{Chain, accounts};
+
+    #[test]
+    fn a_node_that_is_short_of_room_keeps_no_earlier_state() {
+        let (mut chain, earlier) = (Chain::new(&accounts(2, 0)), Earlier::default());
+        let mut given_up = Vec::new();
+        for may_keep_any in [true, true, false] {
+            given_up.extend(earlier.advance(Some(chain.state.clone()), may_keep_any));
+            chain.block(0, &[]);
+        }
+        assert_eq!(Vec::from_iter(given_up.iter().map(State::height)), [0, 1, 2]);
+        assert_eq!(earlier.choose(At(Some(2)), 0, chain.state.clone()).height(), 3);
     }
 }

@@ -27,7 +27,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 use stepwise_engine::{Applied, ApplyError, Runtimes, State};
@@ -78,6 +78,8 @@ struct Shared {
     leases: Mutex<Leases>,
     /// Held throughout a checkpoint, and while the state is given up.
     checkpointing: Mutex<()>,
+    /// See [`Data::is_short_of_room`].
+    is_short_of_room: AtomicBool,
     /// No power cut takes the state below this height.
     durable: AtomicU64,
     /// See [`Data::lead_to`].
@@ -170,6 +172,7 @@ impl Data {
             current: RwLock::default(),
             leases: Mutex::default(),
             checkpointing: Mutex::default(),
+            is_short_of_room: AtomicBool::new(false),
             durable: AtomicU64::new(Height::MAX),
             signed_end: Mutex::default(),
             dispute: Mutex::default(),

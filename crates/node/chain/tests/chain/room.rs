@@ -135,5 +135,6 @@ fn a_disk_that_is_short_in_a_migration_keeps_no_file_of_an_earlier_state() {
             data.store().unwrap().reclaimable_bytes() + disk.removed_but_open_bytes()
         };
         assert_eq!((MIGRATING - 1..MIGRATING + 3).map(kept).sum::<u64>() > 0, keeps_files);
+        assert_eq!(data.is_short_of_room(), !keeps_files);
     }
 }
