@@ -25,6 +25,8 @@ from test_envelopes import Bank
 ROWS = 1030
 # For a run that must give up, and for one that must not.
 SHORT, LONG = 2, 120
+# How the command and Python say that one node has refused what another has not.
+DISAGREEMENT = "they differ|too few nodes confirm its refusal"
 
 
 def problem(status, name, **more):
@@ -103,12 +105,12 @@ class Case:
         self.words = str({it.outcome for it in paid})
         return "unknown" if any(isinstance(it.outcome, Unknown) for it in paid) else "paid"
 
-    def gives_up(self, words, **options):
-        """A busy machine may use up a short timeout before the run has met what stops it."""
+    def gives_up(self, words, send=None, **options):
+        """A busy machine may use up a short timeout before the run has met what stops it. `words` is a pattern."""
 
         def has_met_it():
-            assert self.send(timeout=SHORT, **options) == "unknown", self.words
-            return words in self.words
+            assert (send or self.send)(timeout=SHORT, **options) == "unknown", self.words
+            return re.search(words, self.words)
 
         eventually(words, has_met_it)
 
@@ -213,7 +215,7 @@ def test_a_certificate_that_is_withdrawn_half_way_leaves_the_rest_unknown(case):
 @pytest.mark.parametrize("lie", [(409, "payment-id-reused"), (400, "bad-call")], ids=lambda it: it[1])
 def test_one_node_refuses_no_file(case, lie):
     liar = refusing("/v1/check", *lie)
-    assert case.send(case.rows(1), [liar, honest], timeout=SHORT) == "unknown"
+    case.gives_up(DISAGREEMENT, rows=case.rows(1), lies=[liar, honest])
     assert (case.send(case.rows(1), [liar, honest, honest]), case.received()) == ("paid", 1)
 
 
@@ -249,7 +251,7 @@ def test_an_answer_about_another_id_is_not_believed(case):
     def normalizing(path, _, truth):
         return "/../" in path and truth(path.replace(f"{case.name}/../", ""))
 
-    assert case.send(case.rows(1), [normalizing], f"/../{case.name}", SHORT) == "unknown"
+    case.gives_up("another member or id", rows=case.rows(1), lies=[normalizing], suffix=f"/../{case.name}")
 
 
 @pytest.fixture
@@ -443,10 +445,13 @@ def test_one_of_two_trusted_nodes_says_that_the_ledger_has_no_decimals_only_alon
         case.name += "-yen"
         with stand_in(apis[1], with_decimals(case, 0)) as other:
             urls = [f"http://{silent}", f"http://{other}"]
-            assert (
-                send_sheet(case, client, sheet(case, "3"), urls, trust_either=True, timeout=2 * SHORT)
-                == "unknown"
-            )
+
+            def send(timeout):
+                return send_sheet(
+                    case, client, sheet(case, "3"), urls, trust_either=True, timeout=2 * timeout
+                )
+
+            case.gives_up(DISAGREEMENT, send)
     assert case.received() == 7
 
 

@@ -1,6 +1,6 @@
 //! Every number in a motion and in a genesis has bounds, and a chain goes on at both ends of each.
 
-use crate::block_times::schedule;
+use crate::{block_times::schedule, raise::decide_as_released};
 use stepwise_fixtures::ledger::*;
 use stepwise_types::{
     BlockTimeChange, Genesis, Hash, Outcome, Params, Phase, Protocol, RosterChange,
@@ -25,14 +25,6 @@ fn migrate(chain: &mut Chain, runtime: &str) {
     assert_eq!(chain.sweep(), Phase::Finished);
     assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
     assert_eq!(chain.block(0, &[transfer("a1", "a2", 1)]), [Outcome::Succeeded]);
-}
-
-/// Passes a motion in a block that no leader of this release would build.
-fn force(chain: &mut Chain, action: Action) {
-    let mut block = chain.propose(0, Vec::new(), Vec::new()).block;
-    block.body.governance = approvals(&chain.motion(action), 0..3);
-    block.header = chain.state.draft().unwrap().result_of(&block).unwrap().state.header().clone();
-    chain.finalize(block);
 }
 
 /// A motion for each height or count that a motion can have, with that one at `number`.
@@ -201,7 +193,7 @@ fn a_chain_that_has_passed_a_huge_weight_migrates_and_gets_a_bounded_one_with_pr
     for protocol in [5, 6] {
         for weight in [1 << 60, i64::MAX as u64, u64::MAX] {
             let mut chain = Chain::on_protocol(protocol, &ledger());
-            force(&mut chain, Action::BlockWeight(weight));
+            decide_as_released(&mut chain, Action::BlockWeight(weight));
             migrate(&mut chain, "marrow-v2");
             let height = schedule(&mut chain, 600_000, 0, 3);
             chain.idle_until(height);
@@ -218,7 +210,7 @@ fn a_chain_that_has_passed_a_huge_weight_migrates_and_gets_a_bounded_one_with_pr
 fn a_change_that_was_authorized_for_the_highest_height_can_be_withdrawn() {
     let mut chain = Chain::on_protocol(6, &ledger());
     let (terms, decision) = (chain.terms("marrow-v2"), chain.state.system().ballots.sequence);
-    force(&mut chain, Action::Upgrade(Upgrade { height: u64::MAX, ..terms }));
+    decide_as_released(&mut chain, Action::Upgrade(Upgrade { height: u64::MAX, ..terms }));
     let action = Action::Withdraw(Authorization { change: ChangeKind::Upgrade, decision });
     let expires = chain.state.system().pending.as_ref().unwrap().deadline;
     assert_eq!(chain.govern(approvals(&Motion { expires, ..chain.motion(action) }, 0..3)), 3);

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use stepwise_state::{Disk, Extent, Fault, Limit, MemDisk, Range, Rewriter, Spans, Store, Verdict};
+use stepwise_state::{
+    Disk, Excerpt, Extent, Fault, Limit, MemDisk, Range, Rewriter, Seal, Spans, Spool, Store, Verdict,
+};
 
 use crate::model::{Version, bytes, new_store, random};
 
@@ -164,6 +166,26 @@ fn rewrap(mut version: Version) -> Version {
     version
 }
 
+fn whole(version: &Version) -> Excerpt {
+    version.tree.excerpt(Range::ALL.map(|_| Spans::between(&[], None))).unwrap()
+}
+
+/// A new spool that has written and synced the `excerpt`, and its seal.
+fn spooled(store: &Store, excerpt: &Excerpt) -> (Spool, Seal) {
+    let mut spool = store.spool().unwrap();
+    let (_, seal) = spool.write(excerpt, 0).unwrap();
+    spool.sync().unwrap();
+    (spool, seal)
+}
+
+/// Cuts the largest of these files in the middle, or overwrites it there.
+fn damage_largest(disk: &MemDisk, names: &[String], is_cut: bool) {
+    let files = names.iter().filter(|it| it.ends_with(".segment")).filter_map(|it| disk.open(it).ok());
+    let file = files.max_by_key(|it| it.size().unwrap()).unwrap();
+    let middle = file.size().unwrap() / 2;
+    if is_cut { file.truncate(middle) } else { file.write_at(middle, &[0x55; 64]) }.unwrap();
+}
+
 #[test]
 fn a_sweep_that_keeps_the_bulk_of_its_items_writes_little() {
     let (disk, store) = new_store();
@@ -186,7 +208,7 @@ fn a_sweep_that_keeps_the_bulk_of_its_items_writes_little() {
 fn spooled_patches_keep_their_pages_though_the_commits_meanwhile_use_none() {
     let (disk, store) = new_store();
     let swept = rewrap(bulky(&store, 1));
-    let excerpt = swept.tree.excerpt(Range::ALL.map(|_| Spans::between(&[], None))).unwrap();
+    let excerpt = whole(&swept);
     let (mut spool, first) = (store.spool().unwrap(), disk.used_bytes());
     let (bytes, seal) = spool.write(&excerpt, 0).unwrap();
     spool.sync().unwrap();
@@ -210,18 +232,13 @@ fn no_commit_takes_back_pages_that_were_damaged_while_none_used_them() {
         let (disk, store) = new_store();
         let swept = rewrap(bulky(&store, 1));
         let former = disk.list().unwrap();
-        let excerpt = swept.tree.excerpt(Range::ALL.map(|_| Spans::between(&[], None))).unwrap();
-        let mut spool = store.spool().unwrap();
-        let (_, seal) = spool.write(&excerpt, 0).unwrap();
-        spool.sync().unwrap();
+        let excerpt = whole(&swept);
+        let (_spool, seal) = spooled(&store, &excerpt);
         let adopted = store.empty().overlaid(&excerpt).unwrap();
         store.commit(&store.empty(), &[]).unwrap();
         seal.check().unwrap();
 
-        let files = former.iter().filter(|it| it.ends_with(".segment")).filter_map(|it| disk.open(it).ok());
-        let file = files.max_by_key(|it| it.size().unwrap()).unwrap();
-        let middle = file.size().unwrap() / 2;
-        if is_cut { file.truncate(middle) } else { file.write_at(middle, &[0x55; 64]) }.unwrap();
+        damage_largest(&disk, &former, is_cut);
         assert!(seal.check().is_err() && store.has_lost_staged_file());
         assert!(store.commit(&adopted, &[]).is_err());
         Store::open_read_only(Arc::new(disk)).unwrap().audit().unwrap();
@@ -234,11 +251,9 @@ fn spool_after_the_pages_went(holds: bool) -> (stepwise_state::Result<()>, u64) 
     let (disk, store) = new_store();
     let swept = rewrap(bulky(&store, 1));
     let base = store.base(&store.latest().0).filter(|_| holds);
-    let excerpt = swept.tree.excerpt(Range::ALL.map(|_| Spans::between(&[], None))).unwrap();
+    let excerpt = whole(&swept);
     store.commit(&store.empty(), &[]).unwrap();
-    let mut spool = store.spool().unwrap();
-    let (_, seal) = spool.write(&excerpt, 0).unwrap();
-    spool.sync().unwrap();
+    let (_spool, seal) = spooled(&store, &excerpt);
     if base.is_some() {
         drop(base);
         store.commit(&store.empty(), &[]).unwrap();
@@ -282,30 +297,21 @@ fn a_page_that_is_committed_during_its_edit_comes_out_right() {
     }
 }
 
-/// Overwrites the middle of the largest of these files.
-fn overwrite_largest(disk: &MemDisk, names: &[String]) {
-    let files = names.iter().filter(|it| it.ends_with(".segment")).filter_map(|it| disk.open(it).ok());
-    let file = files.max_by_key(|it| it.size().unwrap()).unwrap();
-    file.write_at(file.size().unwrap() / 2, &[0x55; 64]).unwrap();
-}
-
 #[test]
 fn saved_work_is_lost_only_if_a_former_file_under_it_changed_while_the_store_was_closed() {
     for (is_saved_before, is_changed) in [(false, false), (false, true), (true, false), (true, true)] {
         let (disk, store) = new_store();
         let swept = rewrap(bulky(&store, 1));
         let former = disk.list().unwrap();
-        let excerpt = swept.tree.excerpt(Range::ALL.map(|_| Spans::between(&[], None))).unwrap();
-        let mut spool = store.spool().unwrap();
-        let (_, seal) = spool.write(&excerpt, 0).unwrap();
-        spool.sync().unwrap();
+        let excerpt = whole(&swept);
+        let (_spool, seal) = spooled(&store, &excerpt);
         let saved = stepwise_state::SavedExcerpt { excerpt, seal, base: None };
         let save = || store.save(vec![saved.clone()], b"note".to_vec()).unwrap();
         is_saved_before.then(save);
         store.commit(&store.empty(), &[]).unwrap();
         (!is_saved_before).then(save);
         disk.crash(1);
-        is_changed.then(|| overwrite_largest(&disk, &former));
+        is_changed.then(|| damage_largest(&disk, &former, false));
         assert_eq!(Store::open(Arc::new(disk)).unwrap().saved().excerpts[0].is_none(), is_changed);
     }
 }
@@ -315,8 +321,8 @@ fn a_former_file_that_changed_before_it_was_borrowed_is_not_taken_back() {
     let (disk, store) = new_store();
     let swept = rewrap(bulky(&store, 1));
     let (former, _base) = (disk.list().unwrap(), store.base(&store.latest().0));
-    let excerpt = swept.tree.excerpt(Range::ALL.map(|_| Spans::between(&[], None))).unwrap();
+    let excerpt = whole(&swept);
     store.commit(&store.empty(), &[]).unwrap();
-    overwrite_largest(&disk, &former);
+    damage_largest(&disk, &former, false);
     assert!(store.spool().unwrap().write(&excerpt, 0).unwrap().1.check().is_err());
 }

@@ -54,7 +54,7 @@ pub struct Testimony {
     /// Only the mark in its witness can show that.
     pub is_intact: bool,
     /// Whether it may have got that mark from a recovery that has sealed no block. The record then says nothing of the
-    /// blocks before that recovery.
+    /// blocks before that recovery. A node also sets it with [`Self::rests_on_word`], which a command of 0.9.0 does not read.
     #[serde(default)]
     pub is_renewed: bool,
     /// Whether that mark comes from an operator's word which too few validators have checked. The home may then be a backup.
