@@ -46,6 +46,14 @@ The pool's one thread does this, so with 20,000 starts a node takes about 230 su
 
 The script and its control now hold, with all 88 payments that had a 202. The tests are `many_lives_of_protocol_5_shut_out_no_new_payment_of_any_expiry`, `a_named_payment_is_refused_after_its_copy_among_many_starts` and `a_pool_refuses_a_payment_whose_starts_it_cannot_all_try`.
 
+## A lying leader under protocol 6
+
+Protocol 6 is frozen, so a block of it may hold a copy that the bank has signed. Validators now make a block's search before they vote, and withhold their vote if it finds one. That rests on over a third of them having this release. The test is `a_lying_leader_of_protocol_6_runs_no_copy_of_a_payment_of_protocol_5`. The search delays the vote by up to 0.5 ms of one core for each call outside an envelope, only while such outcomes are on record. It uses the pool's index if there is one.
+
 ## What remains
 
-A lying leader can run a copy that the bank has signed. Protocol 6 is frozen, so under it that takes no more: `known_issue_no_block_of_protocol_6_holds_a_copy_of_a_payment_of_protocol_5`. Under protocol 7 it takes over 256 possible starts: `known_issue_no_block_holds_a_copy_of_a_payment_of_protocol_5_among_many_starts`. The first fix barred that for calls whose nonce names no start, at the price above. A weight for each start would close it. Below protocol 6, copies are different payments by the rules.
+A lying leader can still run such a copy if it has over 256 possible starts: `known_issue_no_block_holds_a_copy_of_a_payment_of_protocol_5_among_many_starts`. The first fix barred that under protocol 7 for calls whose nonce names no start, at the price above.
+
+The whole search before a vote was rejected. Without a limit, one block could keep every validator busy for minutes. With a limit that passes, the liar pads its block. With one that refuses, honest leaders would offer the same heavy calls for ever, unless a weight for each start held them back. That weight is not built.
+
+Below protocol 6, copies are different payments by the rules.

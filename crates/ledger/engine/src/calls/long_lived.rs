@@ -6,13 +6,14 @@
 //! *Copies* of a transaction differ only in their start. They are one payment, so an outcome is filed under the
 //! identity that they share. Earlier protocols filed it under the id of the copy that ran.
 
-use super::older_outcomes::OlderOutcomes;
+use super::{CALLS_PER_THREAD, older_outcomes::OlderOutcomes};
 use crate::{
     Fault, Rejection, State,
     ledger::leading,
     records::{Changes, Filed},
 };
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use std::{
     collections::BTreeMap,
     ops::RangeInclusive,
@@ -192,8 +193,18 @@ impl Copies<'_> {
 
     fn ran_with_listed_start(&self, transaction: &Transaction) -> Result<Option<Ran>, Fault> {
         let Some(starts) = self.older_starts(transaction)? else { return Ok(None) };
+        let index = self.state.long_lives.older_outcomes.try_lock().and_then(|known| known.clone());
+        // It only spares lookups, and is of no use if it may have missed outcomes that this state has.
+        let index = index.filter(|index| index.height <= *starts.kept.start());
+        let may_be_filed = |starts: &&Height| {
+            index.as_ref().is_none_or(|index| {
+                let through = kept_through(**starts, transaction.expires);
+                let id = transaction.id_with(Some(**starts), self.state.chain_id());
+                index.kept_through(through..=through).iter().any(|group| index.may_have(group, &id))
+            })
+        };
         let filed = |starts: &Height| self.state.filed_by_id(transaction, *starts).transpose();
-        starts.listed.iter().find_map(filed).transpose()
+        starts.listed.iter().filter(may_be_filed).find_map(filed).transpose()
     }
 
     fn search_index(
@@ -373,6 +384,19 @@ impl State {
     /// Whether the few starts that a block tries show that a copy has run under an earlier protocol.
     fn repeats_listed(&self, transaction: &Transaction) -> Result<bool, Fault> {
         Ok(self.copies()?.ran_with_listed_start(transaction)?.is_some())
+    }
+
+    /// Whether the rules allow only one copy of a payment, but let a block hold one that has run under an earlier protocol.
+    pub fn lets_older_copies_run(&self) -> bool {
+        let rules = self.rules();
+        self.long_lives.has_any_by_id && rules.has_one_payment_identity && !rules.keeps_payment_records
+    }
+
+    /// Whether the search that later protocols make in a block finds such a copy among these `transactions`.
+    pub fn finds_older_copy(&self, transactions: &[Transaction]) -> Result<bool, Fault> {
+        let alone = transactions.par_iter().with_min_len(CALLS_PER_THREAD).filter(|it| it.part.is_none());
+        let found = alone.map(|it| self.repeats_listed(it)).find_first(|it| !matches!(it, Ok(false)));
+        found.unwrap_or(Ok(false))
     }
 
     /// Whether a copy of a transaction that has not expired may have run under an earlier protocol. One that cannot be

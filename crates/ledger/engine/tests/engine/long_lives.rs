@@ -195,6 +195,17 @@ fn many_lives_of_protocol_5_shut_out_no_new_payment_of_any_expiry() {
 }
 
 #[test]
+fn a_blocks_search_finds_the_same_copies_with_and_without_a_pools_index() {
+    let (chain, payments) = raised_after(SEARCHED_STARTS as u64 + 9);
+    let copies = Vec::from_iter(payments.iter().map(|it| copy(&chain, it, None)));
+    let found = || Vec::from_iter(copies.chunks(1).map(|it| chain.state.finds_older_copy(it).unwrap()));
+    let without = found();
+    assert_eq!(without.iter().filter(|it| **it).count(), SEARCHED_STARTS);
+    assert!(chain.state.may_repeat_older(&copies[0]));
+    assert_eq!(found(), without);
+}
+
+#[test]
 fn a_pool_refuses_a_payment_whose_starts_it_cannot_all_try() {
     let (chain, payments) = raised_after(SEARCHED_STARTS as u64 + 9);
     let long = Transaction { call: " ".repeat(SEARCHED_BYTES / SEARCHED_STARTS), ..payments[0].clone() };
@@ -265,9 +276,8 @@ fn no_block_holds_a_copy_of_a_payment_of_protocol_5() {
     assert_eq!(copies_in_a_block_of(Protocol::newest()), 0);
 }
 
+/// That protocol is frozen, so validators withhold their votes instead.
 #[test]
-#[should_panic(expected = "known issue: a lying leader runs the copy")]
-fn known_issue_no_block_of_protocol_6_holds_a_copy_of_a_payment_of_protocol_5() {
-    let copies = copies_in_a_block_of(Protocol::numbered(6).unwrap());
-    assert_eq!(copies, 0, "known issue: a lying leader runs the copy");
+fn a_block_of_protocol_6_can_hold_a_copy_of_a_payment_of_protocol_5() {
+    assert_ne!(copies_in_a_block_of(Protocol::numbered(6).unwrap()), 0);
 }

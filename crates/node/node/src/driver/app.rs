@@ -207,6 +207,13 @@ impl App for Driver {
             }
             let parent = self.jobs.producer(|it| it.state(&block.header.parent).cloned());
             let latest = parent.clone().or_else(|| Some(self.heads.get()?.state));
+            if let Some(state) = latest.clone().filter(State::lets_older_copies_run) {
+                let search =
+                    |(state, block): &(State, Arc<Block>)| state.finds_older_copy(&block.body.transactions);
+                if self.env.blocking(&(state, block.clone()), search).await.unwrap_or(true) {
+                    return false;
+                }
+            }
             let rules = latest.as_ref().map(State::rules).or(self.env.genesis.params.protocol.rules().ok());
             let mut is_guarded = true;
             for message in &block.body.governance {

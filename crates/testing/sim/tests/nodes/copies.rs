@@ -76,3 +76,25 @@ fn a_copy_that_a_pool_holds_across_the_raise_to_protocol_6_does_not_run() {
         assert_eq!(first, second);
     });
 }
+
+#[test]
+fn a_lying_leader_of_protocol_6_runs_no_copy_of_a_payment_of_protocol_5() {
+    simulate_on(Protocol::numbered(5).unwrap(), 4, 1, async |cluster| {
+        cluster.reach(2, &ALL).await;
+        let (chain_id, now) = (cluster.genesis.chain_id(), cluster.height(0).unwrap());
+        let copy = cluster.sign(now + 90, transfer("a0", "a1", 1));
+        let payment = Transaction { starts: Some(0), ..copy.clone() }.signed_by(&chain_id, &member());
+        cluster.node(0).submit(vec![payment]).await.remove(0).unwrap();
+        let (protocol, height) = (Protocol::numbered(6).unwrap(), now + 20);
+        cluster.decide(Action::Protocol(ProtocolChange { protocol, height, leave_behind: true })).await;
+        cluster.reach(height + 1, &ALL).await;
+
+        cluster.crash(3).await;
+        let attempts = crate::void::lie_with(cluster, copy);
+        cluster.start(3).await;
+        cluster.reach(height + 40, &[0, 1, 2]).await;
+        assert_eq!(cluster.node(0).serving().unwrap().system().protocols.current, protocol);
+        assert!(*attempts.lock() > 0);
+        assert_eq!(cluster.balance(0, "a1").await, Some(BALANCE + 1));
+    });
+}

@@ -253,11 +253,12 @@ fn replay_as_leader(accept: impl AsyncFn(&Cluster) + Sync) {
     });
 }
 
-async fn propose_again(cluster: &mut Cluster, expired: Transaction, accept: &impl AsyncFn(&Cluster)) {
-    let (attempts, expires) = (Arc::<Mutex<u32>>::default(), expired.expires);
+/// From its next start, validator 3 puts this into each of its blocks that stays valid. Gives their count.
+pub fn lie_with(cluster: &mut Cluster, transaction: Transaction) -> Arc<Mutex<u32>> {
+    let attempts = Arc::<Mutex<u32>>::default();
     let counted = attempts.clone();
     cluster.sites[3].wrap = Some(Arc::new(move |node, app| {
-        let (messages, transactions) = (Vec::new(), vec![expired.clone()]);
+        let (messages, transactions) = (Vec::new(), vec![transaction.clone()]);
         Arc::new(Replayer {
             node,
             app,
@@ -267,6 +268,11 @@ async fn propose_again(cluster: &mut Cluster, expired: Transaction, accept: &imp
             heights: 0..Height::MAX,
         })
     }));
+    attempts
+}
+
+async fn propose_again(cluster: &mut Cluster, expired: Transaction, accept: &impl AsyncFn(&Cluster)) {
+    let (expires, attempts) = (expired.expires, lie_with(cluster, expired));
     accept(cluster).await;
     cluster.reach(expires, ALL).await;
     assert!(*attempts.lock() > 0);
