@@ -112,6 +112,9 @@ impl Note {
     }
 }
 
+/// What one unit adds to a pass.
+pub(crate) type Visited = (Sums, Option<Note>);
+
 /// Converts units on one thread.
 pub(crate) struct Worker<'a> {
     units: Units<'a>,
@@ -248,21 +251,18 @@ impl<'a> Units<'a> {
 
 impl Worker<'_> {
     /// What one unit adds to a pass. If its item is replaced, the new value goes to `out`.
-    pub fn visit(
-        &mut self,
-        key: &[u8],
-        value: &[u8],
-        out: &mut Vec<u8>,
-    ) -> Result<(Sums, Option<Note>), Fault> {
-        let (weight, verdict) = self.item(key, value, out)?;
-        let (replaced, note) = match verdict {
-            Verdict::Keep => (0, None),
-            Verdict::Replace => (1, None),
-            Verdict::Flag(note) => (0, Some(note)),
-            Verdict::ReplaceAndFlag(note) => (1, Some(note)),
-        };
-        let old_entries = if let Some(Note::Entries(old, ..)) = note { old } else { 0 };
-        Ok((Sums { weight, visited: 1, replaced, converted: replaced + old_entries }, note))
+    pub fn visit(&mut self, key: &[u8], value: &[u8], out: &mut Vec<u8>) -> Result<Visited, Fault> {
+        self.item(key, value, out).map(|(weight, verdict)| summed(weight, verdict))
+    }
+
+    /// The same for many units in key order, which may lie far apart. Each comes with its new value.
+    pub fn visit_all(&mut self, items: &[(&[u8], &[u8])]) -> Result<Vec<(Visited, Vec<u8>)>, Fault> {
+        if let Some(accounts) = &mut self.accounts {
+            let headers = items.iter().filter_map(|(key, value)| Item::split(self.range, key, value));
+            accounts.read_apart(headers.filter(|it| it.layout != self.converter.to))?;
+        }
+        let visits = Decided::each_of(items, self)?;
+        Ok(visits.map(|(weight, verdict, value)| (summed(weight, verdict), value)).collect())
     }
 
     /// What a unit weighs, given its conversion's weight.
@@ -335,6 +335,18 @@ impl Worker<'_> {
 #[inline]
 fn scan_weight(item: &Item<'_>, key: &[u8], value: &[u8]) -> u64 {
     weight::of_scan(key, value) - weight::of_bytes(item.amendment_bytes())
+}
+
+#[inline]
+fn summed(weight: u64, verdict: Verdict<Note>) -> Visited {
+    let (replaced, note) = match verdict {
+        Verdict::Keep => (0, None),
+        Verdict::Replace => (1, None),
+        Verdict::Flag(note) => (0, Some(note)),
+        Verdict::ReplaceAndFlag(note) => (1, Some(note)),
+    };
+    let old_entries = if let Some(Note::Entries(old, ..)) = note { old } else { 0 };
+    (Sums { weight, visited: 1, replaced, converted: replaced + old_entries }, note)
 }
 
 /// The verdict on a unit without entries that was converted.

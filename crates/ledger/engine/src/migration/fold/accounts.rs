@@ -1,8 +1,13 @@
 //! Converts small stored accounts at once, and tells them from large ones.
 
 use super::{FoldedRun, OldEntry, Packed, Unfolded};
-use crate::{Converter, Fault, item::Item, weight};
+use crate::{
+    Converter, Fault,
+    item::{ENTRY_PREFIX_BYTES, Item},
+    weight,
+};
 use bytes::Bytes;
+use std::collections::BTreeMap;
 use stepwise_state::{Batch, Range, Scanner, Totals, Tree};
 
 /// From this many entries on, it is worth asking the tree how many there are.
@@ -105,7 +110,10 @@ impl Read {
 
 /// Converts many accounts in key order. It allocates little, since a sweep passes them all.
 pub(crate) struct InOrder<'a> {
+    tree: &'a Tree,
     scanner: Scanner<'a>,
+    /// By their start, the entries that were [read apart](Self::read_apart), unless they take more than a page.
+    apart: BTreeMap<[u8; ENTRY_PREFIX_BYTES], Option<Vec<OldEntry>>>,
     limit: u64,
     entries: Batch,
 }
@@ -113,10 +121,22 @@ pub(crate) struct InOrder<'a> {
 impl<'a> InOrder<'a> {
     pub fn new(tree: &'a Tree, step_weight: u64) -> Self {
         Self {
+            tree,
             scanner: tree.scanner(Range::Entries),
+            apart: BTreeMap::new(),
             limit: small_weight(step_weight),
             entries: Batch::default(),
         }
+    }
+
+    /// Reads the entries of some coming accounts, which are in key order and lie far apart. Their waits for the device
+    /// overlap, and their pages are checked side by side.
+    pub fn read_apart<'h>(&mut self, headers: impl Iterator<Item = Item<'h>>) -> Result<(), Fault> {
+        let starts = headers.filter_map(|header| header.entry_start(0).ok());
+        let starts = Vec::from_iter(starts.filter(|start| !self.apart.contains_key(start)));
+        let entries = self.tree.few_under(Range::Entries, &starts)?;
+        self.apart.extend(starts.into_iter().zip(entries));
+        Ok(())
     }
 
     /// What [`Accounts::convert`] gives for one or more of these accounts, from the first on. The new headers go to
@@ -129,7 +149,9 @@ impl<'a> InOrder<'a> {
         values: &mut Vec<u8>,
     ) -> Result<FoldedRun, Fault> {
         let mut accounts = Vec::with_capacity(headers.len());
-        self.scanner.expect(last);
+        if self.apart.is_empty() {
+            self.scanner.expect(last);
+        }
         self.entries.clear();
         for header in headers {
             let start = self.entries.len();
@@ -150,12 +172,17 @@ impl<'a> InOrder<'a> {
 
     /// Adds an account's entries to those read so far, and says whether it may be small.
     fn read(&mut self, header: &Item<'_>) -> Result<bool, Fault> {
-        let (Self { scanner, limit, entries }, mut weight) = (self, 0);
-        scanner.under(&header.entry_start(0)?, |key, value| {
+        let (Self { scanner, apart, limit, entries, .. }, mut weight) = (self, 0);
+        let mut add = |key: &[u8], value: &[u8]| {
             weight += size_weight(value);
             entries.push(key, value);
             weight <= *limit
-        })?;
+        };
+        let start = header.entry_start(0)?;
+        match apart.get(&start) {
+            Some(Some(few)) => _ = few.iter().all(|(key, value)| add(key, value)),
+            _ => scanner.under(&start, add)?,
+        }
         Ok(weight <= *limit)
     }
 }

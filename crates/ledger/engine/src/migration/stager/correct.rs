@@ -81,17 +81,12 @@ impl Stretch {
             amended = self.take_amendments(&mut changes)?;
             self.expect_reads(&base, Range::Entries, changes.units.len())?;
         }
-        let (mut before, mut after) = (units.worker(&base, self.range)?, units.worker(tree, self.range)?);
+        let visits = self.visits(units, &base, &changes)?;
         let (mut items, mut entries) = (Vec::<Change>::new(), Vec::<Change>::new());
         let mut changed_entries = changes.entries.into_iter().peekable();
-        for Difference { key, ours, theirs } in changes.units {
-            let changed =
-                Vec::from_iter(from_fn(|| changed_entries.next_if(|it| account_of(&it.key) == key)));
-            let was = Visit::of(&mut before, &key, &ours)?;
-            // If only the header of a small account has changed, the base's open page has its entries.
-            let worker = if was.is_converted() && changed.is_empty() { &mut before } else { &mut after };
-            let is = Visit::of(worker, &key, &theirs)?;
+        for (Difference { key, theirs, .. }, [was, is]) in changes.units.into_iter().zip(visits) {
             if units.unit() == Unit::Account {
+                let changed = from_fn(|| changed_entries.next_if(|it| account_of(&it.key) == key)).collect();
                 entries.extend(self.correct_entries(&key, [&was, &is], changed)?);
             }
             // The excerpt has a hole where the pass left a whole subtree as it was.
@@ -136,6 +131,24 @@ impl Stretch {
         }
         changes.units = others;
         Ok(amended)
+    }
+
+    /// What a pass makes of each changed unit, in the `earlier` base and in the present one.
+    fn visits(&self, units: Units<'_>, earlier: &Tree, changes: &Changes) -> Result<Vec<[Visit; 2]>, Fault> {
+        let Changes { units: changed, entries } = changes;
+        let (mut before, mut after) =
+            (units.worker(earlier, self.range)?, units.worker(&self.base, self.range)?);
+        let was = Visit::of_all(&mut before, changed, |at| changed[at].ours.as_ref())?;
+        // If only the header of a small account has changed, its entries have been read.
+        let has_same_entries = Vec::from_iter(changed.iter().zip(&was).map(|(unit, was)| {
+            was.is_converted() && entries.binary_search_by(|it| account_of(&it.key).cmp(&unit.key)).is_err()
+        }));
+        let theirs = |at: usize, same| changed[at].theirs.as_ref().filter(|_| has_same_entries[at] == same);
+        let same = Visit::of_all(&mut before, changed, |at| theirs(at, true))?;
+        let others = Visit::of_all(&mut after, changed, |at| theirs(at, false))?;
+        let is = same.into_iter().zip(others).zip(&has_same_entries);
+        let is = is.map(|((same, other), is_same)| if *is_same { same } else { other });
+        Ok(was.into_iter().zip(is).map(Into::into).collect())
     }
 
     /// The changes to the staged entries of the account with this key, whose stored ones have `changed` so. It also has
@@ -205,10 +218,16 @@ impl Stretch {
 }
 
 impl Visit {
-    fn of(worker: &mut Worker<'_>, key: &[u8], stored: &Option<Bytes>) -> Result<Self, Fault> {
-        let (Some(stored), mut value) = (stored, Vec::new()) else { return Ok(Self::default()) };
-        let (sums, note) = worker.visit(key, stored, &mut value)?;
-        Ok(Self { sums, note, value })
+    /// One for each unit. Those for which `stored` gives no value have an empty one.
+    fn of_all<'a>(
+        worker: &mut Worker<'_>,
+        units: &'a [Difference],
+        stored: impl Fn(usize) -> Option<&'a Bytes>,
+    ) -> Result<Vec<Self>, Fault> {
+        let items = (0..units.len()).filter_map(|at| Some((&units[at].key[..], &stored(at)?[..])));
+        let mut visited = worker.visit_all(&Vec::from_iter(items))?.into_iter();
+        let visits = (0..units.len()).map(|at| stored(at).and_then(|_| visited.next()).unwrap_or_default());
+        Ok(visits.map(|((sums, note), value)| Self { sums, note, value }).collect())
     }
 
     fn is_converted(&self) -> bool {

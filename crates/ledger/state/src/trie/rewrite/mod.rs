@@ -65,6 +65,47 @@ pub struct Decided<N> {
 }
 
 impl<N> Decided<N> {
+    /// What a rewriter makes of some items that need not be neighbours: for each its weight, its verdict and its new value.
+    pub fn each_of<R: Rewriter<Note = N>>(
+        items: &[(&[u8], &[u8])],
+        rewriter: &mut R,
+    ) -> Result<impl Iterator<Item = (u64, Verdict<N>, Vec<u8>)> + use<N, R>, R::Error> {
+        let (mut all, mut room) =
+            (Self { values: Vec::new(), items: Vec::new(), notes: Vec::new() }, Vec::new());
+        while all.items.len() < items.len() {
+            all.add_next(rewriter, &items[all.items.len()..], &mut room)?;
+        }
+        let mut notes = all.notes.into_iter().peekable();
+        Ok(all.items.into_iter().enumerate().map(move |(at, (weight, value))| {
+            let verdict = match (&value, notes.next_if(|(place, _)| *place == at)) {
+                (None, None) => Verdict::Keep,
+                (Some(_), None) => Verdict::Replace,
+                (None, Some((_, note))) => Verdict::Flag(note),
+                (Some(_), Some((_, note))) => Verdict::ReplaceAndFlag(note),
+            };
+            (weight, verdict, all.values[value.unwrap_or_default()].to_vec())
+        }))
+    }
+
+    /// Adds one or more of the `coming` items, from the first on.
+    #[inline]
+    fn add_next<R: Rewriter<Note = N>>(
+        &mut self,
+        rewriter: &mut R,
+        coming: &[(&[u8], &[u8])],
+        room: &mut Vec<u8>,
+    ) -> Result<(), R::Error> {
+        let (before, (key, value)) = (self.items.len(), coming[0]);
+        rewriter.ahead(coming.iter().copied(), self);
+        if self.items.len() == before {
+            room.clear();
+            let ((weight, verdict), start) = (rewriter.item(key, value, room)?, self.values.len());
+            self.values.extend_from_slice(room);
+            self.push(weight, verdict, start..start + room.len());
+        }
+        Ok(())
+    }
+
     /// Adds the next item. `value` says where its new value is, if the verdict gives it one.
     #[inline(always)]
     pub fn push(&mut self, weight: u64, verdict: Verdict<N>, value: Span<usize>) {

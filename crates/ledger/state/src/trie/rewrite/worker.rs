@@ -185,16 +185,7 @@ impl<R: Rewriter> Visitor<'_, R> {
 
     /// Decides on one or more of the coming items.
     fn decide(&mut self, coming: &[(&[u8], &[u8])]) -> Result<(), R::Error> {
-        let (Self { rewriter, decided, value: new, .. }, (key, value)) = (self, coming[0]);
-        let before = decided.items.len();
-        rewriter.ahead(coming.iter().copied(), decided);
-        if decided.items.len() == before {
-            new.clear();
-            let ((weight, verdict), start) = (rewriter.item(key, value, new)?, decided.values.len());
-            decided.values.extend_from_slice(new);
-            decided.push(weight, verdict, start..start + new.len());
-        }
-        Ok(())
+        self.decided.add_next(&mut self.rewriter, coming, &mut self.value)
     }
 }
 
