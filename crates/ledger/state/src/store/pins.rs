@@ -177,6 +177,13 @@ impl Seal {
         self.0.iter().filter(|it| !it.is_borrowed).map(|it| u64::from(it.synced.load(SeqCst))).sum()
     }
 
+    /// Takes out of the page cache those that a spool has made and synced, apart from their branches.
+    pub fn uncache(&self) {
+        for spooled in self.0.iter().filter(|it| !it.is_borrowed && !it.has_only_branches) {
+            spooled.file.uncache(0, spooled.synced.load(SeqCst).into());
+        }
+    }
+
     pub(super) fn numbers(&self) -> impl Iterator<Item = u32> {
         self.0.iter().map(|spooled| spooled.number)
     }

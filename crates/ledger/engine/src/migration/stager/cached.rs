@@ -3,10 +3,13 @@
 //! Levelling reads a staged header for each account that a block has changed, which is more than a disk can do. So only the
 //! first stretches are cached and kept level. The others are *cold*: they lag, and leave the cache to what payments read. Each
 //! chunk frees the old files behind it, which makes room for the next stretches. Those are then read in order, and levelled once.
+//!
+//! A [count](super::count) goes through all that is staged, and writes and reads as much as an index takes twice over. The kernel
+//! would keep that in place of the ledger, so it leaves the cache right behind the count.
 
 use super::{stretch::Stretch, table::Table};
-use crate::Fault;
-use stepwise_state::Range;
+use crate::{Fault, migration::room::ledger_bytes};
+use stepwise_state::{Range, Tree};
 
 /// What the page cache can hold beside the ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,7 +27,23 @@ impl Default for CacheRoom {
     }
 }
 
+impl CacheRoom {
+    /// Whether a count for this ledger fits too. The room must then take the ledger's entries and a whole second ledger.
+    pub(super) fn has_count(self, ledger: &Tree) -> bool {
+        self.header_bytes / 3 >= ledger_bytes(ledger) / 2
+    }
+}
+
 impl Table {
+    /// Takes out of the page cache the stretches that a scan of these keys has finished, unless they are kept level.
+    pub(super) fn uncache_scanned(&self, range: Range, [first, last]: &[Vec<u8>; 2]) -> Result<(), Fault> {
+        let warm = 0..self.cold().start;
+        for index in (self.passed(range, first)..self.passed(range, last)).filter(|it| !warm.contains(it)) {
+            self.stretches[index].excerpt.tree.uncache(range)?;
+        }
+        Ok(())
+    }
+
     /// The indexes of the cold stretches. The first never is, and nor is one of entries alone.
     pub(super) fn cold(&self) -> std::ops::Range<usize> {
         let (end, mut bytes) = (self.stretches.partition_point(|it| it.range == Range::Headers), 0);

@@ -197,12 +197,14 @@ impl Counting {
         let scan = weight::SCAN + weight::ITEM_BYTE * all.bytes / all.items.max(1);
         let records =
             wanted.unwrap_or(FIRST_RECORDS.min(weight / scan / 4)).max(1).min(all.items - self.done);
-        let cells = units.conversion.count(
-            &self.converted(units, range, records)?,
-            range,
-            (self.done, records),
-            units.give_way,
-        )?;
+        let key = |index| base.nth(range, self.done + index).map(|item| item.unwrap_or_default().0);
+        let ends = [key(0)?, key(records.saturating_sub(1))?];
+        let converted = self.converted(units, range, &ends)?;
+        let cells = units.conversion.count(&converted, range, (self.done, records), units.give_way)?;
+        if !self.staged.cache.has_count(base) {
+            // A fault is for whoever needs those pages.
+            let _ = self.staged.uncache_scanned(range, &ends);
+        }
         let taken = scan * records + cells.weight();
         self.filing.enter(&mut self.count.excerpt.tree, cells.into())?;
         (self.done, self.record_weight) = (self.done + records, taken.checked_div(records));
@@ -212,15 +214,13 @@ impl Counting {
         Ok(taken)
     }
 
-    /// The base, with what is staged of its next records.
-    fn converted(&self, units: Units<'_>, range: Range, records: u64) -> Result<Tree, Fault> {
+    /// The base, with what is staged of its records from one key to another.
+    fn converted(&self, units: Units<'_>, range: Range, [first, last]: &[Vec<u8>; 2]) -> Result<Tree, Fault> {
         let base = self.count.base.tree();
-        let key = |index| base.nth(range, self.done + index).map(|item| item.unwrap_or_default().0);
-        let (first, last) = (key(0)?, key(records.saturating_sub(1))?);
-        let ahead = self.staged.stretches[self.staged.passed(range, &first)..].iter();
+        let ahead = self.staged.stretches[self.staged.passed(range, first)..].iter();
         let among = Vec::from_iter(ahead.take_while(|it| it.range == range && it.from() <= &last[..]));
         let level = among.into_par_iter().map(|it| {
-            let groups = it.group_of(it.from().max(&first))..it.group_of(&last) + 1;
+            let groups = it.group_of(it.from().max(first))..it.group_of(last) + 1;
             it.seal.check().ok().and_then(|()| it.part(groups).rebased(units, base).ok())
         });
         let level = level.collect::<Vec<_>>().into_iter().flatten();

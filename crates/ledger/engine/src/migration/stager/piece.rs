@@ -44,6 +44,10 @@ const LEAST_LOOKAHEAD_BYTES: u64 = 2 << 30;
 /// The sums and the cells of staged units wait in memory, up to this much.
 const MEMORY_BYTES: u64 = 256 << 20;
 
+/// A count that has no room in the page cache leaves it each time it has written this much. Its merge then loses what the
+/// kernel has read ahead in each run.
+const CACHED_COUNT_BYTES: u64 = 64 << 20;
+
 /// So many stretches are brought level side by side.
 const REFRESHED_AT_ONCE: usize = 8;
 
@@ -319,7 +323,12 @@ impl Piece<'_> {
         let start = |table: &Table| Counting::new(self.units, (migration, whole), base, table.clone());
         let mut counting = self.work.counting.take().map_or_else(|| start(&self.work.table), Ok)?;
         let weight = counting.advance(self.units, self.most_weight())?;
+        let part = counting.count.note.bytes / CACHED_COUNT_BYTES;
         self.write_count(&mut counting.count, weight.max(1))?;
+        let is_due = counting.is_done() || counting.count.note.bytes / CACHED_COUNT_BYTES > part;
+        if is_due && !self.work.table.cache.has_count(&self.base) {
+            self.work.unwanted.include(&counting.count.seal);
+        }
         match counting.is_done() {
             true => self.work.table.count = Some(Arc::new(counting.count)),
             false => self.work.counting = Some(counting),
@@ -432,6 +441,7 @@ impl Piece<'_> {
             self.work.spool.sync()?;
             // A fault is for whoever needs those pages.
             let _ = self.work.table.uncache(&std::mem::take(&mut self.work.touched));
+            std::mem::take(&mut self.work.unwanted).uncache();
             self.shelf.published.store(Arc::new(self.work.table.clone()));
         }
         let Work { keeping, piece_steps, index_bytes, block_waits, unsaved, .. } = *self.work;

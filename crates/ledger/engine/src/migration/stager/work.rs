@@ -17,7 +17,7 @@ use crate::{
     records,
 };
 use std::{collections::BTreeMap, sync::Arc};
-use stepwise_state::{Base, Range, Spool, Store, Tree};
+use stepwise_state::{Base, Range, Seal, Spool, Store, Tree};
 use stepwise_types::{Height, Phase, limits::most_rewritten_bytes};
 
 /// It leaves this much of the device to the commits.
@@ -59,6 +59,8 @@ pub(super) struct Work {
     pub following: Option<Converted>,
     /// Where the stretches start whose pages it has written or read since the last sync, unless the next chunk needs those.
     pub touched: Vec<Vec<u8>>,
+    /// The files that leave the page cache after the next sync.
+    pub unwanted: Seal,
     /// The keys of the giants that the base has yet to convert.
     pub giants: Vec<Vec<u8>>,
     /// For a job, the base with its staged turns.
@@ -89,6 +91,7 @@ impl Work {
             piece_weight: None,
             following: None,
             touched: Vec::new(),
+            unwanted: Seal::default(),
             giants: Vec::new(),
             shadows: BTreeMap::new(),
             lead: Lead::default(),
