@@ -17,8 +17,8 @@ use stepwise_types::Hash;
 use super::{Shared, Store};
 use crate::{Fault, Range, Result, trie::writes::WriteSet};
 
-/// The log keeps so much, which is about twelve full blocks of payments. A fork keeps no more of its own.
-pub const WRITE_LOG_BYTES: usize = 64 << 20;
+/// The log keeps at most so much, which is about thirty blocks of standard traffic. A fork keeps no more of its own.
+pub const WRITE_LOG_BYTES: usize = 128 << 20;
 const MOST_SETS: usize = 1024;
 
 /// One use in so many is checked. It is a prime, so that the sample moves through the stretches.
@@ -32,7 +32,8 @@ const CHECKED_RANGE_BYTES: u64 = 32 << 20;
 pub struct WriteLog {
     store: Weak<Shared>,
     sets: RwLock<Sets>,
-    is_wanted: AtomicBool,
+    /// For how many of the latest commits they are wanted.
+    wanted_commits: AtomicU64,
     uses: AtomicU64,
     is_refuted: AtomicBool,
     /// Whether nobody has been told of that yet.
@@ -42,17 +43,18 @@ pub struct WriteLog {
 /// Write sets in the order in which they were made. The oldest go when they exceed the bounds.
 #[derive(Default)]
 pub struct Sets {
-    sets: VecDeque<Arc<WriteSet>>,
+    /// Each with the number of its commit.
+    sets: VecDeque<(u64, Arc<WriteSet>)>,
+    commits: u64,
     bytes: usize,
 }
 
 impl Store {
-    /// Says whether edits note their write sets, for [`crate::Tree::changes_in`]. If not, it frees those that it has.
-    pub fn note_writes(&self, is_wanted: bool) {
+    /// Keeps the write sets of so many of the latest commits, for [`crate::Tree::changes_in`]. With none, edits note nothing.
+    pub fn keep_writes(&self, commits: u64) {
         let log = self.write_log();
-        if log.is_wanted.swap(is_wanted, SeqCst) && !is_wanted {
-            *log.sets.write() = Sets::default();
-        }
+        log.wanted_commits.store(commits, SeqCst);
+        log.sets.write().trim(commits);
     }
 
     /// The memory that the write sets of its commits take.
@@ -77,18 +79,20 @@ impl WriteLog {
 
     /// Whether write sets are made and used.
     pub fn is_on(&self) -> bool {
-        self.is_wanted.load(SeqCst) && !self.is_refuted.load(SeqCst)
+        self.wanted_commits.load(SeqCst) > 0 && !self.is_refuted.load(SeqCst)
     }
 
     /// Takes in those of a commit.
     pub fn extend<'a>(&self, committed: impl Iterator<Item = &'a Arc<WriteSet>>) {
         let mut sets = self.sets.write();
+        sets.commits += 1;
         for set in committed {
             if self.is_on() {
                 sets.push(set.clone());
             }
             set.is_logged.store(true, SeqCst);
         }
+        sets.trim(self.wanted_commits.load(SeqCst));
     }
 
     /// The write sets that lead from one root to another, among the log's and a fork's `own`.
@@ -131,14 +135,24 @@ impl WriteLog {
 impl Sets {
     /// The oldest comes first.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Arc<WriteSet>> {
-        self.sets.iter()
+        self.sets.iter().map(|(_, set)| set)
     }
 
     fn push(&mut self, set: Arc<WriteSet>) {
         self.bytes += set.bytes;
-        self.sets.push_back(set);
-        while self.bytes > WRITE_LOG_BYTES || self.sets.len() > MOST_SETS {
-            self.bytes -= self.sets.pop_front().map_or(0, |oldest| oldest.bytes);
+        self.sets.push_back((self.commits, set));
+        self.trim(u64::MAX);
+    }
+
+    /// Keeps those of so many commits at most.
+    fn trim(&mut self, commits: u64) {
+        while let Some((commit, oldest)) = self.sets.front()
+            && (self.commits - commit >= commits
+                || self.bytes > WRITE_LOG_BYTES
+                || self.sets.len() > MOST_SETS)
+        {
+            self.bytes -= oldest.bytes;
+            self.sets.pop_front();
         }
     }
 }

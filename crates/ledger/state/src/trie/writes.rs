@@ -248,14 +248,14 @@ mod tests {
 
         let (later, notes) = (pay(&base, b"7"), Notes(Some(Mutex::default())));
         notes.noter().note(&[(b"alice", Some(b"8"))], |_| Some(b"10"));
-        store.note_writes(true);
+        store.keep_writes(1);
         let later = base.with_writes(later, Range::Headers, notes, 1);
         store.check_write_sets().unwrap();
 
         assert!(matches!(base.changes_in(&later, Range::Headers, &all), Err(Fault::Miswritten)));
         assert!(seal.check().is_err());
         assert!(store.check_write_sets().is_err() && store.check_write_sets().is_ok(), "it is told once");
-        store.note_writes(true);
+        store.keep_writes(1);
         assert_eq!(base.changes_in(&later, Range::Headers, &all).unwrap()[0].theirs.as_ref().unwrap(), "7");
 
         drop((store, spool, seal, base, later));

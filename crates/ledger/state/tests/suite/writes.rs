@@ -70,7 +70,7 @@ fn write_sets_give_the_true_differences_or_none_across_forks_splices_and_restart
     for seed in 0..40 {
         let (random, (disk, mut store)) =
             (&mut random(seed), if seed % 8 == 0 { old_store() } else { new_store() });
-        store.note_writes(true);
+        store.keep_writes(u64::MAX);
         let mut versions = vec![Version::filled(&store, random, 250)];
         // Those from this one on belong to the open store. The others are like a saved base.
         let mut first_own = 0;
@@ -84,9 +84,9 @@ fn write_sets_give_the_true_differences_or_none_across_forks_splices_and_restart
                     drop(store);
                     store = Store::open_unchanged(Arc::new(disk.clone())).unwrap();
                     (next.tree, first_own) = (store.latest().0, versions.len());
-                    store.note_writes(true);
+                    store.keep_writes(u64::MAX);
                 }
-                1 => store.note_writes(random.random_bool(0.7)),
+                1 => store.keep_writes([0, 2, u64::MAX][random.random_range(0..3)]),
                 2..10 => store.commit(&next.tree, &[]).unwrap(),
                 _ => {}
             }
@@ -118,7 +118,7 @@ fn write_sets_reach_past_a_splice_elsewhere_and_are_kept_only_while_they_are_wan
         (0, None)
     );
 
-    store.note_writes(true);
+    store.keep_writes(u64::MAX);
     let (low, high) = (Spans::between(&[], Some(&[0x40])), Spans::between(&[0x40], None));
     let excerpt =
         unnoted.churn(random, Range::Headers, 500).tree.excerpt(Range::ALL.map(|_| low.clone())).unwrap();
@@ -133,15 +133,17 @@ fn write_sets_reach_past_a_splice_elsewhere_and_are_kept_only_while_they_are_wan
     );
     assert_eq!(base.tree.written_in(&swept, Range::Headers, &high), None);
 
-    assert!(store.write_set_bytes() > 0);
-    store.note_writes(false);
+    store.commit(&later.tree, &[]).unwrap();
+    store.keep_writes(1);
+    assert!(written(&high).is_none() && paid.tree.written_in(&swept, Range::Headers, &high).is_some());
+    store.keep_writes(0);
     assert_eq!((store.write_set_bytes(), written(&high)), (0, None));
 }
 
 #[test]
 fn the_oldest_write_sets_go_when_they_take_too_much_memory() {
     let ((_, store), all) = (new_store(), Spans::between(&[], None));
-    store.note_writes(true);
+    store.keep_writes(u64::MAX);
     let (mut trees, keys) = (vec![store.empty()], (WRITE_LOG_BYTES / 8 / MAX_VALUE_BYTES) as u32);
     for block in 0..6 {
         let changes = (0..keys).map(|key| (key.to_be_bytes().to_vec(), Some(vec![block; MAX_VALUE_BYTES])));

@@ -46,6 +46,9 @@ use stepwise_types::{Height, Phase, api::StagedWork};
 use table::Terms;
 use work::Work;
 
+/// Write sets are kept for so many blocks more than staged work lags: the next, and those of a piece that is under way.
+const SPARE_WRITE_SETS: u64 = 3;
+
 /// Stages the migrations of one open store. Clones share it.
 #[derive(Clone)]
 pub struct Stager(Arc<Shared>);
@@ -120,7 +123,7 @@ impl Stager {
         let table = Arc::new(Table::saved_in(&store, state).unwrap_or_default());
         let shelf = Shelf { published: table.clone().into(), saved: table.into(), ..Shelf::default() };
         let stager = Self::with(store, shelf, Some(most_bytes));
-        stager.note_writes_after(state);
+        stager.keep_writes_after(state);
         stager
     }
 
@@ -223,7 +226,7 @@ impl Stager {
     /// have to count new registers again.
     pub fn note_commit(&self, state: &State) {
         let Shared { store, shelf, .. } = &*self.0;
-        self.note_writes_after(state);
+        self.keep_writes_after(state);
         let next = state.next_system().ok();
         match next.as_ref().and_then(System::open_migration).filter(|it| it.whole().is_some()) {
             Some(migration) if migration.enacted_at <= state.height() => {}
@@ -234,12 +237,15 @@ impl Stager {
         }
     }
 
-    /// Has the blocks after `state` leave their write sets, if there may be staged work to bring level with them.
-    fn note_writes_after(&self, state: &State) {
+    /// Has the store keep the write sets that staged work has yet to be brought level with, if there may be any after `state`.
+    fn keep_writes_after(&self, state: &State) {
         let is_early = self.0.keeping.is_some_and(|most| most != Some(0)) && state.has_early_staging();
-        self.0
-            .store
-            .note_writes(is_early || state.next_system().is_ok_and(|it| it.open_migration().is_some()));
+        let stages = is_early || state.next_system().is_ok_and(|it| it.open_migration().is_some());
+        let table = self.0.shelf.published.load();
+        let heights =
+            table.stretches.iter().map(|it| it.level_at).chain(table.count.iter().map(|it| it.note.level_at));
+        let lag = heights.min().map_or(0, |oldest| state.height().saturating_sub(oldest));
+        self.0.store.keep_writes(if stages { lag + SPARE_WRITE_SETS } else { 0 });
     }
 
     /// The system state whose migration it works on, given that of the next block.
