@@ -69,19 +69,40 @@ impl Tree {
     /// It compares the trees too for a sample, and always in a small ledger. If they disagree, the store gives up all staged
     /// work and uses no write set again. [`crate::Store::check_write_sets`] tells of that.
     pub fn changes_in(&self, later: &Self, range: Range, spans: &Spans) -> Result<Vec<Difference>> {
-        if self.root(range) == later.root(range) {
-            return Ok(Vec::new());
-        }
-        let Some(written) = self.written_in(later, range, spans) else {
-            return self.differences_in(later, range, spans);
+        self.sampled_in(later, range, spans)?.map_or_else(|| self.differences_in(later, range, spans), Ok)
+    }
+
+    /// The same if the write sets may reach back only to a `middle` version, such as the one at which the store was opened. It
+    /// then compares no further than that.
+    pub fn changes_past(
+        &self,
+        middle: &Self,
+        later: &Self,
+        range: Range,
+        spans: &Spans,
+    ) -> Result<Vec<Difference>> {
+        let Some(written) = middle.sampled_in(later, range, spans)? else {
+            return self.changes_in(later, range, spans);
         };
-        let log = &later.trail.log;
+        let compared = self.differences_in(middle, range, spans)?;
+        let both = compared.iter().chain(&written);
+        Ok(net(both.map(|it| (&it.key[..], [it.ours.as_deref(), it.theirs.as_deref()])).collect()))
+    }
+
+    /// [`Self::written_in`], which is checked if that is due.
+    fn sampled_in(&self, later: &Self, range: Range, spans: &Spans) -> Result<Option<Vec<Difference>>> {
+        if self.root(range) == later.root(range) {
+            return Ok(Some(Vec::new()));
+        }
+        let (Some(written), log) = (self.written_in(later, range, spans), &later.trail.log) else {
+            return Ok(None);
+        };
         if log.wants_sample(later.totals(range).bytes)
             && written != self.differences_in(later, range, spans)?
         {
             return Err(log.refute());
         }
-        Ok(written)
+        Ok(Some(written))
     }
 
     /// What the write sets alone say of that, if they lead from this tree's root to the later one's and list those keys.
@@ -94,15 +115,7 @@ impl Tree {
             let shares = set.shares.iter().filter(|share| spans.has_any_within(share.ends()));
             writes.extend(shares.flat_map(Share::writes).filter(|(key, _)| spans.contains(key)));
         }
-        // The sort is stable, so the writes to one key stay in their order.
-        writes.sort_by_key(|(key, _)| *key);
-        let net =
-            writes.chunk_by(|a, b| a.0 == b.0).map(|run| (run[0].0, [run[0].1[0], run[run.len() - 1].1[1]]));
-        let difference = |(key, values): Write| {
-            let [ours, theirs] = values.map(|value| value.map(Bytes::copy_from_slice));
-            Difference { key: key.to_vec(), ours, theirs }
-        };
-        Some(net.filter(|(_, [was, is])| was != is).map(difference).collect())
+        Some(net(writes))
     }
 
     /// Starts on the writes of an edit of this tree.
@@ -219,6 +232,19 @@ impl Share {
     fn ends(&self) -> [&[u8]; 2] {
         [0, self.last].map(|start| take_part(&mut &self.encoded[start..]).expect("a share has a write"))
     }
+}
+
+/// What some writes come to, of which those to one key are in their order.
+fn net(mut writes: Vec<Write>) -> Vec<Difference> {
+    writes.sort_by_key(|(key, _)| *key);
+    let runs = writes.chunk_by(|a, b| a.0 == b.0);
+    let changed =
+        runs.map(|run| (run[0].0, [run[0].1[0], run[run.len() - 1].1[1]])).filter(|(_, [was, is])| was != is);
+    let difference = |(key, values): Write| {
+        let [ours, theirs] = values.map(|value| value.map(Bytes::copy_from_slice));
+        Difference { key: key.to_vec(), ours, theirs }
+    };
+    changed.map(difference).collect()
 }
 
 fn take_part<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {

@@ -96,6 +96,12 @@ fn write_sets_give_the_true_differences_or_none_across_forks_splices_and_restart
                 let written = earlier.tree.written_in(&next.tree, range, &keys);
                 assert!(written.as_ref().is_none_or(|written| *written == truth), "seed {seed}");
                 assert_eq!(earlier.tree.changes_in(&next.tree, range, &keys).unwrap(), truth, "seed {seed}");
+                let middle = &versions.choose(random).unwrap().tree;
+                assert_eq!(
+                    earlier.tree.changes_past(middle, &next.tree, range, &keys).unwrap(),
+                    truth,
+                    "seed {seed}"
+                );
                 *(if written.is_some() { &mut told } else { &mut declined }) +=
                     usize::from(!truth.is_empty());
             }

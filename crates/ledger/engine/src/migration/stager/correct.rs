@@ -42,12 +42,16 @@ impl Stretch {
 
     pub(super) fn changes(&self, unit: Unit, tree: &Tree) -> Result<Changes, Fault> {
         let (base, keys) = (&self.base, Spans::between(self.from(), self.until.as_deref()));
-        let mut units = base.changes_in(tree, self.range, &keys)?;
+        let changes_in = |range, keys: &Spans| match &self.resumed {
+            Some(resumed) => base.changes_past(resumed.tree(), tree, range, keys),
+            None => base.changes_in(tree, range, keys),
+        };
+        let mut units = changes_in(self.range, &keys)?;
         if unit == Unit::Item || base.root(Range::Entries) == tree.root(Range::Entries) {
             return Ok(Changes { units, entries: Vec::new() });
         }
         let large = self.left.iter().filter(|left| left.why == Unfolded::Large).map(|left| &left.key[..]);
-        let entries = base.changes_in(tree, Range::Entries, &keys.without(&Spans::under(large.clone())))?;
+        let entries = changes_in(Range::Entries, &keys.without(&Spans::under(large.clone())))?;
         let mut accounts = Vec::from_iter(entries.iter().map(|it| account_of(&it.key)));
         accounts.dedup();
         for key in large {
@@ -72,6 +76,7 @@ impl Stretch {
         mut changes: Changes,
     ) -> Result<Self, Fault> {
         let base = std::mem::replace(&mut self.base, tree.clone());
+        self.resumed = None;
         if changes.units.is_empty() {
             return Ok(self);
         }

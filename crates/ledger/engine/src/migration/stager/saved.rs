@@ -111,6 +111,7 @@ impl Table {
         let Saved { excerpts, note, .. } = store.saved();
         let (Note { terms, rate, stretches, count, jobs }, mut excerpts) =
             (borsh::from_slice(&note).ok()?, excerpts.into_iter());
+        let latest = store.base(state.tree());
         let stretches = stretches.into_iter().zip(excerpts.by_ref()).filter_map(|(note, saved)| {
             let SavedExcerpt { excerpt, seal, base } = saved?;
             let held = base?;
@@ -123,6 +124,7 @@ impl Table {
                 base: held.tree().clone(),
                 held,
                 level_at: note.level_at,
+                resumed: latest.clone().filter(|_| note.level_at < state.height()),
                 excerpt,
                 seal,
                 bytes: note.bytes,

@@ -40,6 +40,8 @@ pub(super) struct Stretch {
     /// The commit that the stager last brought it level with, and its height.
     pub held: Base,
     pub level_at: Height,
+    /// The later commit at which this process took it up, until it is brought level. Write sets reach back no further.
+    pub resumed: Option<Base>,
     pub excerpt: Excerpt,
     pub seal: Seal,
     /// What it takes on disk, and what it took before any correction.
@@ -143,6 +145,7 @@ impl Stretch {
             base: held.tree().clone(),
             held,
             level_at,
+            resumed: None,
             excerpt,
             seal,
             bytes: 0,
@@ -272,6 +275,7 @@ impl Stretch {
             base: self.base.clone(),
             held: self.held.clone(),
             level_at: self.level_at,
+            resumed: self.resumed.clone(),
             cells: self.cells.clone(),
             excerpt: self.excerpt.within(&keys),
             seal: self.seal.clone(),
