@@ -4,8 +4,8 @@
 //! first stretches are cached and kept level. The others are *cold*: they lag, and leave the cache to what payments read. Each
 //! chunk frees the old files behind it, which makes room for the next stretches. Those are then read in order, and levelled once.
 //!
-//! A [count](super::count) goes through all that is staged, and writes and reads as much as an index takes twice over. The kernel
-//! would keep that in place of the ledger, so it leaves the cache right behind the count.
+//! The kernel would keep whatever was written last in place of the ledger. So staged entries leave the cache once they are
+//! synced, and so does what a [count](super::count) reads of staged work and writes of its own.
 
 use super::{stretch::Stretch, table::Table};
 use crate::{Fault, migration::room::ledger_bytes};
@@ -28,8 +28,8 @@ impl Default for CacheRoom {
 }
 
 impl CacheRoom {
-    /// Whether a count for this ledger fits too. The room must then take the ledger's entries and a whole second ledger.
-    pub(super) fn has_count(self, ledger: &Tree) -> bool {
+    /// Whether staged entries and a count fit too. The room must then take this ledger's entries and a whole second ledger.
+    pub(super) fn has_all(self, ledger: &Tree) -> bool {
         self.header_bytes / 3 >= ledger_bytes(ledger) / 2
     }
 }
@@ -39,7 +39,10 @@ impl Table {
     pub(super) fn uncache_scanned(&self, range: Range, [first, last]: &[Vec<u8>; 2]) -> Result<(), Fault> {
         let warm = 0..self.cold().start;
         for index in (self.passed(range, first)..self.passed(range, last)).filter(|it| !warm.contains(it)) {
-            self.stretches[index].excerpt.tree.uncache(range)?;
+            match range {
+                Range::Headers => self.stretches[index].excerpt.tree.uncache(range)?,
+                _ => self.stretches[index].seal.uncache(),
+            }
         }
         Ok(())
     }

@@ -201,7 +201,7 @@ impl Counting {
         let ends = [key(0)?, key(records.saturating_sub(1))?];
         let converted = self.converted(units, range, &ends)?;
         let cells = units.conversion.count(&converted, range, (self.done, records), units.give_way)?;
-        if !self.staged.cache.has_count(base) {
+        if !self.staged.cache.has_all(base) {
             // A fault is for whoever needs those pages.
             let _ = self.staged.uncache_scanned(range, &ends);
         }

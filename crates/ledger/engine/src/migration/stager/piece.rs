@@ -307,6 +307,9 @@ impl Piece<'_> {
         let piece_weight = weight.saturating_mul(PIECE_BYTES) / stretch.bytes.max(1);
         self.work.piece_weight = Some((stretch.range, piece_weight));
         self.touch(&stretch);
+        if stretch.range == Range::Entries && !self.work.table.cache.has_all(&self.base) {
+            self.work.unwanted.include(&stretch.seal);
+        }
         let place = self.work.table.passed(stretch.range, stretch.from());
         self.work.table.stretches.insert(place, Arc::new(stretch));
         Ok(())
@@ -326,7 +329,7 @@ impl Piece<'_> {
         let part = counting.count.note.bytes / CACHED_COUNT_BYTES;
         self.write_count(&mut counting.count, weight.max(1))?;
         let is_due = counting.is_done() || counting.count.note.bytes / CACHED_COUNT_BYTES > part;
-        if is_due && !self.work.table.cache.has_count(&self.base) {
+        if is_due && !self.work.table.cache.has_all(&self.base) {
             self.work.unwanted.include(&counting.count.seal);
         }
         match counting.is_done() {

@@ -98,3 +98,44 @@ fn a_giant_goes_before_levelling() {
     follower.stage_all();
     assert_eq!((follower.lag(), follower.adopt().0), (0, 0));
 }
+
+#[test]
+fn staged_entries_and_a_count_leave_the_page_cache_only_if_that_has_no_room_for_them() {
+    let uncached = |runtime, ledgers: u64| {
+        let follower = Follower::at_upload(runtime, &accounts(6000, 100), 8, 4);
+        let Chain { store, disk, .. } = &follower.chain;
+        let (header_bytes, before) = (ledgers * store.live_bytes(), disk.uncached_bytes());
+        follower.stager.set_cache_room(CacheRoom { header_bytes, has_entries: true });
+        follower.stage_all();
+        disk.uncached_bytes() - before
+    };
+    assert_eq!(["marrow-v2", "marrow-v4"].map(|runtime| uncached(runtime, 4)), [0, 0]);
+    let [entries, with_count] = ["marrow-v2", "marrow-v4"].map(|runtime| uncached(runtime, 1));
+    assert!(entries > 0 && with_count > entries + 6000 * 32, "{entries} and {with_count} bytes");
+}
+
+#[test]
+fn write_sets_are_kept_only_in_an_upgrade_and_as_far_as_staged_work_lags() {
+    let mut follower = Follower::at_upload("marrow-v2", &accounts(6000, 0), 8, 0);
+    let mut held_after = |blocks, levels: bool| {
+        for _ in 0..blocks {
+            levels.then(|| follower.stage_all());
+            follower.block(0, &follower.many_calls(), |_| ());
+            follower.stager.note_commit(&follower.chain.state);
+        }
+        follower.chain.store.write_set_bytes()
+    };
+    let (level, lagging, level_again) = (held_after(6, true), held_after(12, false), held_after(2, true));
+    assert!(
+        level > 0 && lagging > 2 * level && level_again < lagging / 2,
+        "{level}, {lagging}, {level_again}"
+    );
+
+    while follower.chain.phase() == Phase::Migrating {
+        follower.stage_all();
+        follower.adopt();
+    }
+    follower.stage_all();
+    follower.block(0, &follower.many_calls(), |_| ());
+    assert_eq!(follower.chain.store.write_set_bytes(), 0);
+}
