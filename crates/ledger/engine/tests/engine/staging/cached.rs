@@ -2,6 +2,7 @@
 
 use super::*;
 use stepwise_engine::CacheRoom;
+use stepwise_state::Range;
 
 impl Follower {
     /// Payments and holds on 400 accounts, which differ from block to block.
@@ -103,8 +104,9 @@ fn a_giant_goes_before_levelling() {
 fn staged_entries_and_a_count_leave_the_page_cache_only_if_that_has_no_room_for_them() {
     let uncached = |runtime, ledgers: u64| {
         let follower = Follower::at_upload(runtime, &accounts(6000, 100), 8, 4);
-        let Chain { store, disk, .. } = &follower.chain;
-        let (header_bytes, before) = (ledgers * store.live_bytes(), disk.uncached_bytes());
+        let Chain { state, disk, .. } = &follower.chain;
+        let ledger = [Range::Headers, Range::Entries].map(|range| state.tree().totals(range).bytes);
+        let (header_bytes, before) = (ledgers * ledger.iter().sum::<u64>(), disk.uncached_bytes());
         follower.stager.set_cache_room(CacheRoom { header_bytes, has_entries: true });
         follower.stage_all();
         disk.uncached_bytes() - before
@@ -116,7 +118,7 @@ fn staged_entries_and_a_count_leave_the_page_cache_only_if_that_has_no_room_for_
 
 #[test]
 fn write_sets_are_kept_only_in_an_upgrade_and_as_far_as_staged_work_lags() {
-    let mut follower = Follower::at_upload("marrow-v2", &accounts(6000, 0), 8, 0);
+    let mut follower = Follower::at_upload("marrow-v2", &accounts(6000, 0), 8, 4);
     let mut held_after = |blocks, levels: bool| {
         for _ in 0..blocks {
             levels.then(|| follower.stage_all());
