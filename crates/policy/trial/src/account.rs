@@ -3,6 +3,7 @@
 use crate::{
     candidate::{Room, Stored},
     converted::Converted,
+    vacancy::Vacancy,
 };
 use bytes::Bytes;
 use foldhash::fast::RandomState;
@@ -22,6 +23,7 @@ pub struct Parent {
     pub tree: Tree,
     /// The entries that the block has read of it.
     pub entries: HashMap<Vec<u8>, Option<Bytes>, RandomState>,
+    pub vacancy: Option<Vacancy>,
 }
 
 #[derive(Default)]
@@ -102,9 +104,16 @@ impl Account {
         Ok(())
     }
 
-    /// The start of its entries' keys, if they are still to be read for a room of this `size`.
-    pub fn unread_prefix(&self, size: usize) -> Result<Option<Vec<u8>>, Fault> {
-        if self.entries.is_some() || self.exceeds >= size { Ok(None) } else { self.key_of(&[]) }
+    /// The start of its entries' keys, if they are still to be read for a room of this `size`. Where the `parent` is known to
+    /// have none, they need no read.
+    pub fn unread_prefix(&mut self, parent: &Parent, size: usize) -> Result<Option<Vec<u8>>, Fault> {
+        let is_unread = self.entries.is_none() && self.exceeds < size;
+        let Some(prefix) = self.key_of(&[])?.filter(|_| is_unread) else { return Ok(None) };
+        if parent.vacancy.as_ref().is_some_and(|it| it.has(&self.key)) {
+            self.take_entries(&prefix, Vec::new());
+            return Ok(None);
+        }
+        Ok(Some(prefix))
     }
 
     /// Takes all the entries that were `stored` under that `prefix` before the block.
@@ -118,10 +127,10 @@ impl Account {
     }
 
     /// Reads them, unless they exceed a room of this `size`.
-    pub fn read_entries(&mut self, tree: &Tree, size: usize) -> Result<(), Fault> {
-        let Some(prefix) = self.unread_prefix(size)? else { return Ok(()) };
+    pub fn read_entries(&mut self, parent: &Parent, size: usize) -> Result<(), Fault> {
+        let Some(prefix) = self.unread_prefix(parent, size)? else { return Ok(()) };
         let (mut stored, mut room) = (Vec::new(), Room::times(size));
-        tree.scan_under(Range::Entries, &prefix, |key, value| {
+        parent.tree.scan_under(Range::Entries, &prefix, |key, value| {
             stored.push((key.to_vec(), Bytes::copy_from_slice(value)));
             room.take(value)
         })?;

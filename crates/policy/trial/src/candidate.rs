@@ -356,6 +356,10 @@ impl Room {
         !self.is_exceeded()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries == 0
+    }
+
     pub fn is_exceeded(&self) -> bool {
         self.entries > MAX_ENTRIES * self.size || self.bytes > MAX_BYTES * self.size
     }

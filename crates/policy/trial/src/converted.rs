@@ -153,7 +153,7 @@ impl Fork {
 fn read_few_entries(parent: &Parent, accounts: &mut [Account]) -> Result<(), Fault> {
     let mut unread = Vec::new();
     for account in accounts {
-        unread.extend(account.unread_prefix(1)?.map(|prefix| (prefix, account)));
+        unread.extend(account.unread_prefix(parent, 1)?.map(|prefix| (prefix, account)));
     }
     unread.sort_unstable_by(|one, other| one.0.cmp(&other.0));
     let found = parent.tree.few_under(Range::Entries, &Vec::from_iter(unread.iter().map(|it| &it.0)))?;
@@ -208,7 +208,7 @@ impl Account {
         if self.header()?.is_none() {
             return Ok(0);
         }
-        self.read_entries(&parent.tree, size)?;
+        self.read_entries(parent, size)?;
         if !self.fits(size) {
             return Err(Stopped::TooLarge);
         }

@@ -68,7 +68,7 @@ pub struct Fork {
 impl Fork {
     pub fn new(tree: Tree, layout: Layout, block: Block, reads: Arc<Reads>) -> Self {
         Self {
-            parent: Parent { tree, entries: HashMap::default() },
+            parent: Parent { tree, entries: HashMap::default(), vacancy: None },
             reads,
             layout,
             block,

@@ -18,6 +18,7 @@ mod scan;
 mod shadow;
 mod shadows;
 mod undone;
+mod vacancy;
 mod view;
 
 pub use log::Log;
@@ -33,6 +34,7 @@ use std::time::Duration;
 use stepwise_engine::{Fault, State, Tried};
 use stepwise_inspect::UNCHECKED_RETURN;
 use stepwise_types::{Block, Height, api::TrialCoverage, postings::Postings};
+use vacancy::Survey;
 
 /// What a piece of the full trial weighs at first, which is a few milliseconds of one core, and at most.
 const SMALLEST_PIECE: u64 = 8_000_000;
@@ -52,6 +54,8 @@ pub struct Trial {
     /// The weight of the next piece.
     piece: u64,
     shadows: Shadows,
+    /// Present in a fold, if many accounts may have no entries.
+    survey: Option<Survey>,
 }
 
 impl Trial {
@@ -64,7 +68,9 @@ impl Trial {
             candidate.unchecked_return(state)?.into_iter().for_each(|finding| log.add(finding));
         }
         let lanes = log.cursors.iter().map(|it| Lane::at(state.tree(), it)).collect::<Result<_, _>>()?;
-        let mut trial = Self { candidate, log, lanes, piece: SMALLEST_PIECE, shadows: Shadows::default() };
+        let survey = candidate.folds().then(|| Survey::new(state.tree(), log.cursors)).flatten();
+        let mut trial =
+            Self { candidate, log, lanes, piece: SMALLEST_PIECE, shadows: Shadows::default(), survey };
         trial.count_items(state);
         Ok(trial)
     }
@@ -89,7 +95,9 @@ impl Trial {
     /// Tries some more items of the `latest` state, on the threads of the current pool. Each block that is being repeated
     /// meanwhile gets about the time of two threads, so the shadow run's share grows as it falls behind.
     pub fn convert_some(&mut self, latest: &State) -> Result<(), Fault> {
-        let Self { candidate, log, lanes, piece, shadows } = self;
+        let Self { candidate, log, lanes, piece, shadows, survey } = self;
+        survey.iter_mut().try_for_each(|it| it.visit(latest.tree()))?;
+        let vacancy = survey.as_ref().map(|it| it.vacancy.clone());
         let share = *piece / SHADOW_UNITS / (rayon::current_num_threads() as u64).div_ceil(2);
         let mut cursors = log.cursors;
         let mut open =
@@ -99,10 +107,10 @@ impl Trial {
         open.sort_by_key(|it| std::cmp::Reverse(it.0));
         let step = |(claim, lane, cursor): (u64, &mut Lane, _)| {
             let weight = u128::from(*piece) * u128::from(claim) / claims;
-            lane.step(candidate, latest.tree(), cursor, weight as u64)
+            lane.step(candidate, (latest.tree(), vacancy.as_ref()), cursor, weight as u64)
         };
         let (shadowed, steps) = rayon::join(
-            || shadows.step(candidate, log, share),
+            || shadows.step(candidate, survey.as_mut(), log, share),
             || open.into_par_iter().with_max_len(1).map(step).collect::<Result<Vec<_>, _>>(),
         );
         for Step { items, findings } in shadowed.and(steps)? {
@@ -110,6 +118,7 @@ impl Trial {
             findings.into_iter().for_each(|finding| log.add(finding));
         }
         log.cursors = cursors;
+        survey.iter_mut().for_each(|it| it.pass(cursors));
         self.count_items(latest);
         Ok(())
     }
@@ -119,7 +128,7 @@ impl Trial {
         let mut cursor = Some(key);
         let mut lane = Lane::at(latest.tree(), &cursor)?;
         while cursor == Some(key) {
-            let step = lane.step(&self.candidate, latest.tree(), &mut cursor, 0)?;
+            let step = lane.step(&self.candidate, (latest.tree(), None), &mut cursor, 0)?;
             step.findings.into_iter().for_each(|finding| self.log.add(finding));
         }
         Ok(())
@@ -169,6 +178,6 @@ impl Trial {
 
     /// Repeats a few hundred more calls of each block that it has taken.
     pub fn shadow_some(&mut self) -> Result<(), Fault> {
-        self.shadows.step(&self.candidate, &mut self.log, STEP_WEIGHT)
+        self.shadows.step(&self.candidate, self.survey.as_mut(), &mut self.log, STEP_WEIGHT)
     }
 }

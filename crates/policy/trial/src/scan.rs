@@ -7,6 +7,7 @@ use crate::{
     candidate::{Candidate, Room, Worker},
     large::Large,
     notice,
+    vacancy::Vacancy,
 };
 use bytes::Bytes;
 use stepwise_engine::{AccountRun, Fault, Tried, item::Item};
@@ -34,7 +35,7 @@ pub fn first_cursors() -> [Cursor; LANES] {
     })
 }
 
-fn lane_of(key: &[u8]) -> usize {
+pub fn lane_of(key: &[u8]) -> usize {
     usize::from(key[0]) * LANES / 256
 }
 
@@ -90,11 +91,11 @@ impl Lane {
         self.large.as_ref().map_or(0, |large| large.items)
     }
 
-    /// Goes on for about this `weight`.
+    /// Goes on for about this `weight`, and marks the accounts that have entries.
     pub fn step(
         &mut self,
         candidate: &Candidate,
-        tree: &Tree,
+        (tree, vacancy): (&Tree, Option<&Vacancy>),
         cursor: &mut Cursor,
         weight: u64,
     ) -> Result<Step, Fault> {
@@ -102,7 +103,7 @@ impl Lane {
         let Some(start) = *cursor else { return Ok(step) };
         let mut worker = candidate.worker()?;
         if self.large.is_none() {
-            *cursor = self.try_small(&mut worker, tree, start, weight, &mut step)?;
+            *cursor = self.try_small(&mut worker, (tree, vacancy), start, weight, &mut step)?;
         }
         while let Some(large) = &mut self.large {
             let (id, mut problems) = (large.id()?.to_owned(), Vec::new());
@@ -123,7 +124,7 @@ impl Lane {
     fn try_small(
         &mut self,
         worker: &mut Worker,
-        tree: &Tree,
+        (tree, vacancy): (&Tree, Option<&Vacancy>),
         start: [u8; 32],
         weight: u64,
         step: &mut Step,
@@ -149,6 +150,7 @@ impl Lane {
                 run.push_entry(key, value);
                 room.take(value)
             })?;
+            vacancy.filter(|_| !room.is_empty()).inspect(|it| it.mark(key));
             if room.is_exceeded() {
                 run = run.without_last();
                 self.large = Some(Large::new(tree, (key.to_vec(), Bytes::copy_from_slice(value)))?);

@@ -14,6 +14,7 @@ use crate::{
     converted::Excerpt,
     count::Counted,
     fork::{Fork, Stopped},
+    vacancy::Vacancy,
     view::View,
 };
 use foldhash::fast::RandomState;
@@ -215,6 +216,11 @@ impl Shadow {
     /// Gives it the new registers of its parent state, before it has begun.
     pub fn read_from(&mut self, counted: Counted) {
         self.fork.counted = Some(counted);
+    }
+
+    /// Tells it which accounts have no entries in its parent state.
+    pub fn rely_on(&mut self, vacancy: Vacancy) {
+        self.fork.parent.vacancy = Some(vacancy);
     }
 
     /// A further pass for the calls that were put off, if any were.

@@ -4,7 +4,7 @@
 //! until that is [counted](crate::count), and most of a common kind if the run is falling behind. It is then put aside,
 //! and gets a further pass.
 
-use crate::{Log, candidate::Candidate, count::Count, shadow::Shadow};
+use crate::{Log, candidate::Candidate, count::Count, shadow::Shadow, vacancy::Survey};
 use rayon::prelude::*;
 use std::collections::{BTreeSet, VecDeque};
 use stepwise_engine::Fault;
@@ -47,7 +47,13 @@ impl Shadows {
     }
 
     /// Repeats calls of about this `weight` in each block, on the threads of the current pool.
-    pub fn step(&mut self, candidate: &Candidate, log: &mut Log, weight: u64) -> Result<(), Fault> {
+    pub fn step(
+        &mut self,
+        candidate: &Candidate,
+        survey: Option<&mut Survey>,
+        log: &mut Log,
+        weight: u64,
+    ) -> Result<(), Fault> {
         self.count_some(candidate)?;
         // What was put off for lack of time gets only the time that nothing else wants.
         let has_time = log.coverage.complete && self.running.is_empty();
@@ -60,6 +66,12 @@ impl Shadows {
         if let Some(count) = self.count.as_mut().filter(|it| it.is_complete()) {
             for shadow in open.iter_mut().filter(|it| !it.has_begun()) {
                 shadow.read_from(count.in_state(candidate, shadow.parent())?);
+            }
+        }
+        if let Some(survey) = survey {
+            for shadow in &mut open {
+                survey.visit(shadow.parent())?;
+                shadow.rely_on(survey.vacancy.clone());
             }
         }
         let steps = open.into_par_iter().with_max_len(1).map(|it| it.step(candidate, weight));

@@ -10,6 +10,7 @@ use stepwise_trial::{
     notice::{self, Report},
 };
 use stepwise_types::{
+    Outcome,
     api::{TrialCoverage, UpgradeKind},
     governance::{Action, Message, Mode, ProtocolChange, Upgrade},
 };
@@ -204,6 +205,49 @@ fn a_block_keeps_its_reads_only_in_a_notice_and_for_its_own_parent() {
     assert_eq!((reads.headers().count(), reads.entries().count()), (2, 2));
     assert!(reads.headers().all(|(key, value)| stored(Range::Headers, key).as_deref() == Some(value)));
     assert!(reads.entries().all(|(key, value)| stored(Range::Entries, key).as_deref() == value));
+}
+
+#[test]
+fn a_fold_finds_the_entries_that_come_and_go_around_its_full_trial() {
+    let owners = || (0..120).map(|at| (at, format!("a{at}")));
+    let accounts = Vec::from_iter(owners().map(|(at, id)| (id, 1000, vec![5; usize::from(at % 6 == 0)])));
+    let mut chain = Chain::on_v2(&accounts);
+    assert_eq!(chain.decide(Action::BlockWeight(400_000_000)), None);
+    let mut trial = begin(&mut chain, "marrow-v3");
+    let (first, each) = (chain.history.len(), |rest: u64, call: &dyn Fn(&str) -> Value| {
+        Vec::from_iter(owners().filter(|(at, _)| at % 6 == rest).map(|(_, id)| call(&id)))
+    });
+    let (place, release) = (|id: &str| place_hold(id, 0, 5), |id: &str| release_hold(id, 0));
+    // The full trial meets none of these holds: one kind goes before it, one comes and goes, and one comes after it.
+    let run = |chain: &mut Chain, calls: Vec<Value>| {
+        assert!(chain.block(0, &calls).iter().all(|it| *it == Outcome::Succeeded));
+    };
+    run(&mut chain, each(1, &place));
+    run(&mut chain, [each(0, &release), each(1, &release), each(2, &place)].concat());
+    convert_all(&mut trial, &chain);
+    run(&mut chain, each(3, &place));
+    run(&mut chain, [each(2, &release), each(3, &release), each(4, &place)].concat());
+
+    // A release whose hold the fork lacks would fail under the candidate alone.
+    for (block, _, parent) in &chain.history[first..] {
+        trial.shadow(parent, block.clone(), &Default::default());
+        finish(&mut trial);
+    }
+    assert_eq!((trial.coverage().calls, kinds(&trial)), (160, vec![]));
+}
+
+#[test]
+fn a_resumed_fold_reads_the_entries_of_accounts_that_it_has_not_passed_itself() {
+    let accounts =
+        Vec::from_iter((0..20_000).map(|at| (format!("a{at}"), 1000, vec![5; usize::from(at < 40)])));
+    let mut chain = Chain::on_v2(&accounts);
+    let mut trial = begin(&mut chain, "marrow-v3");
+    trial.convert_some(&chain.state).unwrap();
+    let mut trial = Trial::resume(&chain.state, trial.log().clone()).unwrap();
+    trial.convert_some(&chain.state).unwrap();
+    assert!(!trial.coverage().complete);
+    shadow(&mut trial, &mut chain, &Vec::from_iter((0..40).map(|at| release_hold(&format!("a{at}"), 0))));
+    assert_eq!((trial.coverage().calls, kinds(&trial)), (40, vec![]));
 }
 
 #[test]

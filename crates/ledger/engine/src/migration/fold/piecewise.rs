@@ -17,6 +17,9 @@ pub struct PartialFold {
     fold: Option<Fold>,
     /// The starts of the new keys' hashes.
     keys: BTreeSet<[u8; 16]>,
+    /// Those of the latest keys, each of which was the `highest` so far. They join the others once a lower key comes.
+    ascending: Vec<[u8; 16]>,
+    highest: Vec<u8>,
 }
 
 impl PartialFold {
@@ -50,12 +53,25 @@ impl PartialFold {
         }
         output.entries.sort_from(0);
         for (key, _) in output.entries.iter() {
-            let start = Hash::of(key).0.as_chunks().0[0];
-            if self.keys.contains(&start) {
+            if self.repeats(key) {
                 return Ok(Err(Reason::SameKeyAt.with(&[&hex::encode(&key[ENTRY_PREFIX_BYTES..])])));
             }
-            self.keys.extend((self.keys.len() < REMEMBERED_KEYS).then_some(start));
         }
         Ok(Ok(new_header.into_iter().chain(output.entries.into_items()).collect()))
+    }
+
+    /// Notes a new key, and says whether it has come before.
+    fn repeats(&mut self, key: &[u8]) -> bool {
+        let start = Hash::of(key).0.as_chunks().0[0];
+        let kept = (self.keys.len() + self.ascending.len() < REMEMBERED_KEYS).then_some(start);
+        if *key > *self.highest {
+            key.clone_into(&mut self.highest);
+            self.ascending.extend(kept);
+            return false;
+        }
+        self.keys.extend(std::mem::take(&mut self.ascending));
+        let is_known = self.keys.contains(&start);
+        self.keys.extend(kept);
+        is_known
     }
 }
