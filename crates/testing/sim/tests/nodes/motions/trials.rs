@@ -138,6 +138,7 @@ fn slow_validators_compare_every_block_while_their_full_trial_runs() {
         cluster.sites.iter().for_each(|site| site.machine.set_work_time(BLOCK_TIME / 2));
         cluster.decide(Action::Upgrade(Upgrade::new(Hash::of(MINTING), cluster.held(0) + 80, 2))).await;
         cluster.node(0).govern(Message::Upload(MINTING.to_vec())).await.unwrap();
+        cluster.until("the code was stored", || pending(cluster).is_some_and(|it| it.code_stored)).await;
         let upgrade = pending(cluster).unwrap();
         // The first comes before the short check has ended, and the others keep every block busy.
         let mut first = None;
