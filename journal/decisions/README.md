@@ -142,3 +142,5 @@ Every decision, roughly in order of time. A later one can replace an earlier one
 | [declining-shards.md](declining-shards.md) | A validator declines the shards that it does not need |
 | [work-ahead.md](work-ahead.md) | Moving a block's work into the idle part of its slot |
 | [sealed-signatures.md](sealed-signatures.md) | Who may leave a block's signatures to its seal |
+| [heap-of-many-threads.md](heap-of-many-threads.md) | The heap of a node with many threads |
+| [threads-on-their-own-cores.md](threads-on-their-own-cores.md) | Whether a pool's threads keep to different cores |

@@ -1,6 +1,6 @@
 # Who gets a node's memory
 
-**Decision.** The page cache holds the one copy of the ledger that every reader can use, and a node reads its files into it by need. Tiles get only what would be left in an upgrade, when the ledger is there twice, so the heap need not shrink for one. Nothing is read ahead for a payment's page.
+**Decision.** The page cache holds the one copy of the ledger that every reader can use, and a node reads its files into it by need. Tiles get only what would be left in an upgrade, when the ledger is there twice, so the heap need not shrink for one. Nothing is read ahead for a payment's page. [The allocator](heap-of-many-threads.md) has changed since.
 
 ## The problem
 

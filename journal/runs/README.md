@@ -97,3 +97,4 @@ What was measured, tried and read, and what that showed.
 | [trial-of-the-promises-for-0.9.0.md](trial-of-the-promises-for-0.9.0.md) | Clients' records with payment ids, kills at commits and small tile caches, and 119 outside scripts |
 | [cost-of-the-first-fixes-for-0.10.0.md](cost-of-the-first-fixes-for-0.10.0.md) | What the first fixes for 0.10.0 cost |
 | [first-fixes-for-0.10.0.md](first-fixes-for-0.10.0.md) | The first fixes for 0.10.0: what is open, what was measured and what was not |
+| [bad-day-for-0.10.0.md](bad-day-for-0.10.0.md) | The bad day on 60 machines, for 0.10.0 |

@@ -93,7 +93,7 @@ class Crowd(Day):
 
     def machine(self, host: str) -> None:
         # Huge pages cost each validator much more memory.
-        os.environ["MIMALLOC_ALLOW_THP"] = "0"
+        os.environ["_RJEM_MALLOC_CONF"] = "thp:never"
         self.start_nodes(host)
         if host in self.killed:
             changes = outages("crash", self.urls_on([host])[0])

@@ -19,7 +19,7 @@ SETTLING_SECONDS = 12
 
 def measure(program: Path, validators: int, seconds: int, folder: Path) -> tuple[float, float]:
     """Gives the median validator's milliseconds of processor time and kilobytes sent, for one block."""
-    os.environ.update(MIMALLOC_ALLOW_THP="0")
+    os.environ.update(_RJEM_MALLOC_CONF="thp:never")
 
     commands = Folder(folder, program)
     commands.generate(20000, "--seed=1")
