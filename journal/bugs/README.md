@@ -14,6 +14,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [escaped-memos-overrun-every-validator.md](budget/escaped-memos-overrun-every-validator.md) | 600 dear calls overran validators |
 | [expiring-holds-shut-out-payments.md](budget/expiring-holds-shut-out-payments.md) | Expiring holds left room for only 500 payments |
 | [failing-stager.md](budget/failing-stager.md) | A validator whose stager failed passed its budget |
+| [fold-leaves-payments-a-third-of-the-room.md](budget/fold-leaves-payments-a-third-of-the-room.md) | A fold of Marrow's own data left payments a third of the room |
 | [half-speed-in-fold.md](budget/half-speed-in-fold.md) | A validator at half speed overran block H |
 | [index-overrun.md](budget/index-overrun.md) | A block passed the budget while an index was built |
 | [k134-long-lived-outcomes-weigh-nothing.md](budget/k134-long-lived-outcomes-weigh-nothing.md) | A long-lived call's outcome weighed nothing |
@@ -566,7 +567,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [one-member-flood.md](pool/one-member-flood.md) | One member's flood shut out the other busy members |
 | [outage-in-fold.md](pool/outage-in-fold.md) | After an outage, a quarter of the payments never got in |
 | [outage-line.md](pool/outage-line.md) | After an outage, a node could not see what it kept out |
-| [price-of-a-fold.md](pool/price-of-a-fold.md) | A payment in a fold pays to move its accounts' entries (open) |
+| [price-of-a-fold.md](pool/price-of-a-fold.md) | The first payment on an account in a fold pays to read its entries (open) |
 | [queued-counted-as-accepted.md](pool/queued-counted-as-accepted.md) | The pool's totals counted some queued calls as accepted |
 | [reservations-ignore-coming-blocks.md](pool/reservations-ignore-coming-blocks.md) | A 202 is given against the present block, whatever the coming ones will hold (open) |
 | [several-flooders.md](pool/several-flooders.md) | Several floods kept the other members' payments out |

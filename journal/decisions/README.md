@@ -144,3 +144,4 @@ Every decision, roughly in order of time. A later one can replace an earlier one
 | [sealed-signatures.md](sealed-signatures.md) | Who may leave a block's signatures to its seal |
 | [heap-of-many-threads.md](heap-of-many-threads.md) | The heap of a node with many threads |
 | [threads-on-their-own-cores.md](threads-on-their-own-cores.md) | Whether a pool's threads keep to different cores |
+| [amended-headers.md](amended-headers.md) | A payment in a fold amends the header, and the sweep moves the entries |
