@@ -29,10 +29,12 @@ Twenty live validators shared ten cores, with 10,000 calls a block and packets o
 
 | Shards | Sent by a validator, MB a block | A voter's median block, ms | The median block's finality p99, ms |
 |---|---|---|---|
-| To all | 6.3 | 353 | 6,542 |
-| Declined | **3.0** | 326 | 6,483 |
+| To all | 6.3, 6.3, 6.3 | 353, 404, 555 | 6,542, 6,611, 7,837 |
+| Declined | **3.0, 3.0, 3.2** | 326, 404, 903 | 6,483, 6,618, 7,636 |
 
-**The gain in time shows only where sending is dear.** On one machine's loopback it is cheap, and that kernel could not delay packets. So no run here had distances, and the choice of near peers has only its unit test.
+The variants took turns on a busy host. Both runs of the third pair overran the budget twice, probably because of other work on that host. **So these runs show half the bytes, and no gain in time.**
+
+A gain in time is expected only where sending is dear. On one machine's loopback it is cheap, and that kernel could not delay packets. So no run here had distances, and the choice of near peers has only its unit test.
 
 Among sixteen validators of which four ran 0.9.0, the old ones got and sent every shard, and all carried a checked load.
 
@@ -40,6 +42,7 @@ Among sixteen validators of which four ran 0.9.0, the old ones got and sent ever
 
 - If more suppliers fail at once than the margin, which is 5 of 24, that validator's block is 1.5 s late, once. The view allows 5.3 s. In the simulator, a needed validator lost five of its seven suppliers, and the block kept its view. Without faults nothing was later.
 - Byzantine neighbours can do that to a validator in one view of five, since it declines nothing for four views afterwards. They could already hold up their own views.
+- One Byzantine validator can vote long before a proposal, so that all ask for every shard. That brings back the old traffic.
 - A region that is nearest to many sends more than the mean, and at most what it sent before.
 - A validator keeps its last two shards.
 

@@ -49,6 +49,7 @@ It also needs the calls ahead, and a half-run block that lives across the produc
 
 A leader may give no hints, so the gauge adds the work ahead to the block's time. Its wall time was 207 ms where the block was spared 112, since small pieces leave cores idle and give way to clients. Adding that would have understated the machine by a fifth.
 So the gauge takes the processor time over the cores, plus any wall time beyond the whole processor time, which may be the disk's. `ahead_ms` stays the whole wall time.
+A starved machine looks like a slow disk by that rule. On overloaded shared cores a few entries took 345 and 655 ms where they usually took 20, and the gauge would then say too little.
 
 ## Wrong guesses
 
@@ -59,3 +60,5 @@ So the gauge takes the processor time over the cores, plus any wall time beyond 
 
 With keys, a block is 9.2 core-µs a call of running, 5.0 of roots, 3.1 of signatures and 1.7 of commit. Only pieces would move more of that.
 In a migration the hints load the parent's tiles, so those in the range that the block then splices are loaded in vain. That was not measured.
+
+Whether hints slow the trial or the stager on a half-speed host was not measured either. Three runs of `capacity.py --migrate --slow` on a very busy host were stopped at their time limits, after H - 1 and before F, and left no logs. One had 20 million accounts and 270 s. Two had 5 million and 148 s, and one of those gave no hints.
