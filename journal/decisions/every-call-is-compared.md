@@ -11,7 +11,7 @@
 | Compare every call, and report only when caught up | Built first, and it failed. See the figures |
 | **The same, but a block that has waited long has only 256 calls of each kind compared at once. The rest follow in idle time, and the verdict is a caution until they have** | Taken |
 
-A call costs 45 to 125 µs, by the figures of [the notice](notice.md), so the standard traffic takes 0.15 to 0.4 cores. Each waiting block gets about the time of two threads in a piece, and up to eight wait at once. So the shadow run's share grows as it falls behind.
+A call costs 45 to 125 µs, by the figures of [the notice](notice.md), so the standard traffic takes 0.15 to 0.4 cores. It has [since become cheaper](cheap-shadow.md). Each waiting block gets about the time of two threads in a piece, and up to eight wait at once. So the shadow run's share grows as it falls behind.
 
 **Figures.** Four validators on two cores each, 3 million items, 3,000 calls a second, blocks of 6 s, the sound `marrow-v3`, and the advised notice of 8 blocks. The host was very busy with other work, and each is one run.
 
