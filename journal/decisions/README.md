@@ -146,3 +146,4 @@ Every decision, roughly in order of time. A later one can replace an earlier one
 | [threads-on-their-own-cores.md](threads-on-their-own-cores.md) | Whether a pool's threads keep to different cores |
 | [amended-headers.md](amended-headers.md) | A payment in a fold amends the header, and the sweep moves the entries |
 | [cheap-shadow.md](cheap-shadow.md) | The shadow run repeats a block on what that block has read |
+| [levelling.md](levelling.md) | Making levelling cheap |
