@@ -2,7 +2,7 @@
 """Kills one of four validators under load, again and again, and times its return. Needs root and cgroup v1.
 
 That one has a small machine's memory and disk, and comes back with each of the programs in turn. The others keep their
-files in memory. It exits with 3 if a check of the load fails.
+files in memory, and run the first program. It exits with 3 if a check of the load fails.
 """
 
 import argparse
@@ -53,7 +53,8 @@ class Victim:
                     yield datetime.fromisoformat(stamp[0]).timestamp() - began, line
                 elif not line:
                     time.sleep(0.1)
-        sys.exit(f"the validator ended with {self.process.returncode}")
+        last = (self.home / "node.log").read_text().splitlines()[-5:]
+        sys.exit("\n".join([f"the validator ended with {self.process.returncode}:", *last]))
 
     def kill(self) -> None:
         self.process.kill()

@@ -1,7 +1,7 @@
 //! Has the heap's pages touched before a block needs them.
 //!
-//! The first touch of a page takes a virtual machine up to 14 µs, and the allocator keeps what is freed. All that is touched
-//! is lost to the page cache, so it is only what the next block may take beyond what is in use.
+//! The first touch of a page takes a virtual machine up to 14 µs, and the allocator keeps what is freed for a minute. It keeps
+//! that for one group of threads, so a block finds it only in part. All that is touched is lost to the page cache meanwhile.
 
 use super::shares::SPARE_BYTES;
 use crate::memory::available_memory_bytes;
