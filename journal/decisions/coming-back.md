@@ -51,6 +51,7 @@ Here, one of four validators had 7.5 GiB and a disk of 125 MiB/s and 3,000 opera
 | A reboot, an early form of the chosen | 26.9 | 32.7 | 0 |
 | A reboot, chosen, beside the CI | 22.1, 18.9 | 25.3, 22.5 | 0, 0 |
 
+In the last of these, the load failed its check of the budget on two of the other validators, with four blocks of 2.1 to 2.3 s.
 So these runs show no gain after a kill. Their blocks were slower too, and the 60 machines are the better evidence.
 
 ## What stands in the way
