@@ -148,7 +148,7 @@ pub enum LimitedBy {
     Allowance,
     /// The validator in `held_by`, which has been much slower than the others.
     SlowValidator,
-    /// The validator in `held_by`, which is catching up or has just fallen silent.
+    /// The validator in `held_by`, which is away or catching up.
     CatchingUp,
     /// The speed that the validators have in common.
     Nobody,

@@ -141,3 +141,18 @@ fn write_sets_are_kept_only_in_an_upgrade_and_as_far_as_staged_work_lags() {
     follower.block(0, &follower.many_calls(), |_| ());
     assert_eq!(follower.chain.store.write_set_bytes(), 0);
 }
+
+#[test]
+fn a_block_that_waits_before_h_sees_levelled_work_in_smaller_pieces() {
+    let pieces = |block_waits| {
+        let mut follower = Follower::at_upload("marrow-v2", &accounts(6000, 0), 1, 4);
+        follower.stage_all();
+        follower.block(0, &follower.many_calls()[..10], |_| ());
+        follower.block(0, &follower.many_calls()[..10], |_| ());
+        follower.stager.set_awaited(block_waits);
+        let work = || follower.stager.work(&follower.chain.state, &|| ()).unwrap();
+        std::iter::repeat_with(work).take_while(|it| *it != stepwise_engine::Worked::Idle).count()
+    };
+    let (waited_for, alone) = (pieces(true), pieces(false));
+    assert!(waited_for > alone, "{waited_for} pieces against {alone}");
+}
