@@ -45,6 +45,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [slow-replay.md](budget/slow-replay.md) | A slow validator passes its budget in full blocks that it missed |
 | [slower-validator-overruns.md](budget/slower-validator-overruns.md) | A much slower validator overruns, and refuses clients in a migration (open) |
 | [step-that-cannot-be-staged.md](budget/step-that-cannot-be-staged.md) | A very expensive step that could not be staged passed the budget |
+| [unstaged-replay-overruns.md](budget/unstaged-replay-overruns.md) | A validator that returned converted a whole chunk inside one replayed block |
 | [wrong-limiter.md](budget/wrong-limiter.md) | The status named the wrong limit on the pace, or none |
 
 ## Checks

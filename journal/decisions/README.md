@@ -147,3 +147,4 @@ Every decision, roughly in order of time. A later one can replace an earlier one
 | [amended-headers.md](amended-headers.md) | A payment in a fold amends the header, and the sweep moves the entries |
 | [cheap-shadow.md](cheap-shadow.md) | The shadow run repeats a block on what that block has read |
 | [levelling.md](levelling.md) | Making levelling cheap |
+| [pace-of-saved-work.md](pace-of-saved-work.md) | A block carries what every validator has saved |
