@@ -46,6 +46,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [slower-validator-overruns.md](budget/slower-validator-overruns.md) | A much slower validator overruns, and refuses clients in a migration (open) |
 | [step-that-cannot-be-staged.md](budget/step-that-cannot-be-staged.md) | A very expensive step that could not be staged passed the budget |
 | [unstaged-replay-overruns.md](budget/unstaged-replay-overruns.md) | A validator that returned converted a whole chunk inside one replayed block |
+| [waits-that-nothing-counted.md](budget/waits-that-nothing-counted.md) | Two waits were counted nowhere, and replays left the gauge |
 | [wrong-limiter.md](budget/wrong-limiter.md) | The status named the wrong limit on the pace, or none |
 
 ## Checks

@@ -72,3 +72,4 @@ Each change to an existing test or judge, with its reason and a second reader's 
 | [for-0.10.0-pace.md](for-0.10.0-pace.md) | Tests that changed with the pace of saved work |
 | [for-0.10.0-fold.md](for-0.10.0-fold.md) | Tests that changed when payments in a fold stopped moving entries |
 | [for-0.10.0-shadow.md](for-0.10.0-shadow.md) | A test that changed with the faster shadow run |
+| [for-0.10.0-lead.md](for-0.10.0-lead.md) | Tests that the change of allocator and the last merges changed |

@@ -22,7 +22,7 @@ A model's study of 0.9.0 put signatures at 5.0 of a call's 31.7 core-µs. A repl
 | A node's own history after a power cut | Yes | It is eight blocks at most, and a restore shares that path |
 | A level validator that hears of a seal before it has run the block | Yes | A machine that is always late would otherwise never be gauged |
 
-A block that was spared its signatures does not count for the gauge, which would call the machine faster than it is.
+For the gauge, a block that was spared its signatures counts a fifth longer. At first it did not count at all. A second reader saw that a machine which is too slow to get level would then never be gauged.
 
 **What is given up.** If a whole quorum sealed a forged call, a validator that was away used to halt at it. It now follows. Followers and the audit still refuse it.
 

@@ -18,7 +18,7 @@ use stepwise_producer::{
     Answer, Commit, Effort, Event, GiveWay, Job, Machine, Output, Producer, Request, Ticket, Work,
     pace::{Limiter, Update},
 };
-use stepwise_types::PublicKey;
+use stepwise_types::{Height, PublicKey};
 use tokio::sync::{broadcast, oneshot};
 
 /// The updates for peers that may wait to be sent.
@@ -199,9 +199,14 @@ impl Jobs {
         }
     }
 
+    /// Counts the time of a check that a block had to pass before it could run.
+    pub fn note_check(&self, height: Height, time: Duration) {
+        self.work.note_check(height, time);
+    }
+
     /// Records a block whose state is written, and moves the head on if it was a rival's.
     fn committed(&self, state: State, transactions: usize, work: Work) {
-        let work = self.work.with_ahead(state.height(), work);
+        let work = self.work.completed(state.height(), work);
         log(&state, transactions, &work);
         let (height, head) = (state.height(), self.heads.get().map(|head| head.hash));
         let budget = state.last_params().budget();

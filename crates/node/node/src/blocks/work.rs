@@ -21,6 +21,9 @@ const WEIGHED_BLOCKS: usize = 10;
 /// Hints count for so many blocks beyond the final one.
 const HINTED_BLOCKS: Height = 16;
 
+/// Checking its calls' signatures adds up to this part to the time of a block.
+const SIGNATURES_PART: u32 = 5;
+
 pub struct WorkLog {
     life: Arc<Life>,
     log: Mutex<Log>,
@@ -38,8 +41,7 @@ struct Log {
     gauge: Gauge,
     /// For the blocks that are not written yet.
     ahead: BTreeMap<Height, Ahead>,
-    /// How long such blocks have waited for warm caches.
-    waits: BTreeMap<Height, Duration>,
+    delays: BTreeMap<Height, Delays>,
     /// The latest first.
     weighed: VecDeque<Weighed>,
 }
@@ -53,12 +55,49 @@ struct Ahead {
     bytes: u64,
 }
 
+/// What has held one block up before the producer had it.
+#[derive(Clone, Copy, Default)]
+struct Delays {
+    wait: Duration,
+    checks: Duration,
+}
+
 /// One block's calls, their weight and their room.
 struct Weighed {
     calls: u64,
     weight: u64,
     room: u64,
     is_full: bool,
+}
+
+impl Log {
+    fn delay(&mut self, height: Height, change: impl FnOnce(&mut Delays)) {
+        change(self.delays.entry(height).or_default());
+    }
+
+    fn completed(&self, height: Height, work: Work) -> Work {
+        let Ahead { time, bytes, .. } = self.ahead.get(&height).copied().unwrap_or_default();
+        let Delays { wait, checks } = self.delays.get(&height).copied().unwrap_or_default();
+        let (recovery, signatures) = (work.recovery + wait, work.signatures + checks);
+        Work { ahead: time, ahead_bytes: bytes, recovery, signatures, ..work }
+    }
+
+    fn record(&mut self, height: Height, work: Work, budget: Duration) {
+        self.over_budget_blocks += u64::from(work.overruns(budget));
+        self.blown_fuses += u64::from(work.blew_fuse);
+        self.work.insert(height, work);
+        if self.work.len() > WORK_BLOCKS {
+            self.work.pop_first();
+        }
+        // A block whose leader gives no hints has to do their work too, and no live block is spared its signatures.
+        let slack = self.ahead.get(&height).map_or(Duration::ZERO, |it| it.slack);
+        let time = work.total() - work.sweep + work.ahead.saturating_sub(slack);
+        let spared = if work.trusted_seal { time / SIGNATURES_PART } else { Duration::ZERO };
+        self.gauge.record(height, self.load, time + spared, budget);
+        self.ahead.retain(|later, _| *later > height);
+        self.delays.retain(|later, _| *later > height);
+        self.storing = None;
+    }
 }
 
 impl WorkLog {
@@ -95,15 +134,17 @@ impl WorkLog {
 
     /// Notes that a block has waited so long for warm caches. Several requests for one block wait side by side.
     pub(super) fn note_wait(&self, height: Height, time: Duration) {
-        let mut log = self.log.lock();
-        let longest = log.waits.entry(height).or_default();
-        *longest = time.max(*longest);
+        self.log.lock().delay(height, |it| it.wait = it.wait.max(time));
     }
 
-    /// Adds those to the rest of the work on a block.
-    pub(super) fn with_ahead(&self, height: Height, work: Work) -> Work {
-        let Ahead { time, bytes, .. } = self.log.lock().ahead.get(&height).copied().unwrap_or_default();
-        Work { ahead: time, ahead_bytes: bytes, ..work }
+    /// Notes the time of a check that a block had to pass before it could run.
+    pub(super) fn note_check(&self, height: Height, time: Duration) {
+        self.log.lock().delay(height, |it| it.checks += time);
+    }
+
+    /// Adds all those notes to the producer's `work` on a block.
+    pub(super) fn completed(&self, height: Height, work: Work) -> Work {
+        self.log.lock().completed(height, work)
     }
 
     /// Notes what a final block's calls have weighed.
@@ -135,25 +176,7 @@ impl WorkLog {
 
     /// Records a block whose state is written.
     pub(super) fn record(&self, height: Height, work: Work, budget: Duration) {
-        let mut log = self.log.lock();
-        log.over_budget_blocks += u64::from(work.overruns(budget));
-        log.blown_fuses += u64::from(work.blew_fuse);
-        log.work.insert(height, work);
-        if log.work.len() > WORK_BLOCKS {
-            log.work.pop_first();
-        }
-        let load = log.load;
-        let slack = log.ahead.get(&height).map_or(Duration::ZERO, |it| it.slack);
-        log.ahead.retain(|later, _| *later > height);
-        let work = Work { recovery: work.recovery + log.waits.remove(&height).unwrap_or_default(), ..work };
-        log.waits.retain(|later, _| *later > height);
-        // A block whose leader gives no hints has to do their work too, and no live block is spared its signatures.
-        if !work.trusted_seal {
-            let time = work.total() - work.sweep + work.ahead.saturating_sub(slack);
-            log.gauge.record(height, load, time, budget);
-        }
-        log.storing = None;
-        drop(log);
+        self.log.lock().record(height, work, budget);
         self.life.wake();
     }
 
@@ -182,5 +205,41 @@ impl WorkLog {
         let (mut heights, height) = (self.life.heights(), self.life.height());
         let is_storing = || self.log.lock().storing.is_some_and(|storing| storing <= height);
         while is_storing() && heights.changed().await.is_ok() {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BUDGET: Duration = Duration::from_secs(2);
+
+    fn ms(count: u64) -> Duration {
+        Duration::from_millis(count)
+    }
+
+    #[test]
+    fn a_wait_and_a_check_before_a_block_count_against_its_budget() {
+        let mut log = Log::default();
+        log.delay(2, |it| (it.wait, it.checks) = (ms(700), ms(400)));
+        for height in 1..=3 {
+            let work = log.completed(height, Work { execution: ms(1000), ..Work::default() });
+            log.record(height, work, BUDGET);
+        }
+        let times = Vec::from_iter(log.work.values().map(|it| (it.total(), it.recovery)));
+        assert_eq!(times, [(ms(1000), ms(0)), (ms(1400), ms(700)), (ms(1000), ms(0))]);
+        assert_eq!(log.over_budget_blocks, 1);
+    }
+
+    #[test]
+    fn a_machine_that_only_replays_is_gauged_as_if_it_checked_signatures() {
+        let carries = |execution, trusted_seal| {
+            let mut log =
+                Log { load: Load { weight: 4_000_000_000, limit: 4_000_000_000 }, ..Log::default() };
+            let work = Work { execution, trusted_seal, ..Work::default() };
+            (1..=5).for_each(|height| log.record(height, work, BUDGET));
+            log.gauge.carries().unwrap()
+        };
+        assert_eq!(carries(ms(1000), true), carries(ms(1200), false));
     }
 }

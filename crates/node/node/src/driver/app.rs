@@ -210,9 +210,11 @@ impl App for Driver {
             if let Some(state) = latest.clone().filter(State::lets_older_copies_run) {
                 let search =
                     |(state, block): &(State, Arc<Block>)| state.finds_older_copy(&block.body.transactions);
+                let start = self.env.host.elapsed();
                 if self.env.blocking(&(state, block.clone()), search).await.unwrap_or(true) {
                     return false;
                 }
+                self.jobs.note_check(block.header.height, self.env.host.elapsed().saturating_sub(start));
             }
             let rules = latest.as_ref().map(State::rules).or(self.env.genesis.params.protocol.rules().ok());
             let mut is_guarded = true;
