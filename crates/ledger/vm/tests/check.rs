@@ -226,7 +226,7 @@ fn every_damaged_module_is_refused_or_runs_without_a_fault() {
 #[test]
 fn shipped_modules_match_their_sums_and_are_named_as_their_files() {
     let sums = include_str!("../../../../runtimes/dist/SHA256SUMS");
-    assert_eq!(sums.lines().count(), 66);
+    assert_eq!(sums.lines().count(), 68);
     for (sum, file) in sums.lines().map(|line| line.split_once("  ").unwrap()) {
         let path = file.strip_suffix(".wasm").unwrap();
         let code = shipped(path);
