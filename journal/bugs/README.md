@@ -39,6 +39,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [replay-overruns-after-absence.md](budget/replay-overruns-after-absence.md) | Full blocks had too little margin on any machine (fixed for fast ones) |
 | [retry-behind-jobs.md](budget/retry-behind-jobs.md) | After a repair, large accounts kept a fold from being staged |
 | [seeds-of-the-new-pace.md](budget/seeds-of-the-new-pace.md) | What new seeds found in the new pace |
+| [serves-while-it-stages-a-final-block.md](budget/serves-while-it-stages-a-final-block.md) | A node whose disk stalled answered clients while it staged a final block |
 | [short-pause-in-fold.md](budget/short-pause-in-fold.md) | A short pause in a migration made later blocks overrun |
 | [short-replay-is-never-skipped.md](budget/short-replay-is-never-skipped.md) | With short blocks, a restored validator can miss its deadline |
 | [silent-validator-holds-sweep-unnamed.md](budget/silent-validator-holds-sweep-unnamed.md) | A dead validator held a staged sweep for ten blocks, and the status said that nobody did |

@@ -18,3 +18,5 @@ No expectation about liars that talk has changed.
 **The model.** It gave no positions, and so ran only the rules from before protocol 6. Every script and test now runs under both sets of rules, with the same expectations. A late validator's report is made after the leader's choice, where it was made before and heard after. The outputs in the scripts are those of the newest rules.
 
 **Signatures only.** The unit tests of the limiter moved to `pace/limiter.rs`, and they and the fuzzer pass a block's end to `committed`. The simulator's liars also lie about saved work. The fuzzer has a new input for reaches and saved work.
+
+**An expected failure that passes.** `known_issue_a_block_fits_the_budget_after_damage_to_what_was_reported` no longer fails. Its twin, `a_validator_that_waits_for_staging_after_damage_keeps_its_budget_and_catches_up`, has the same faults and now has its check too. I did not trace which change did that. Damage after a report can still cost a budget, which `known_issue_seeds_with_damage_to_saved_work_keep_the_budget` shows.

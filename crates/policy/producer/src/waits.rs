@@ -54,13 +54,16 @@ impl Waits {
         self.blocks.get(&key(header)).map_or(Duration::ZERO, time)
     }
 
-    /// The height of a final or notarized block that has waited for so long, and whether it is known to be final.
-    pub fn longer_than(&self, time: Duration, now: Duration) -> Option<(bool, Height)> {
-        let long = |(_, request): &(Ticket, Request)| match request {
-            Request::Verify(block) | Request::Commit { block, .. } if self.of(&block.header, now) >= time => {
-                Some((matches!(request, Request::Commit { .. }), block.header.height))
-            }
-            _ => None,
+    /// If a block has waited for so long, whether any such is known to be final.
+    pub fn longer_than(&self, time: Duration, now: Duration) -> Option<bool> {
+        let long = |(_, request): &(Ticket, Request)| {
+            let (header, is_final) = match request {
+                Request::Screen(header) => (header, false),
+                Request::Verify(block) => (&block.header, false),
+                Request::Commit { block, .. } => (&block.header, true),
+                Request::Prepare { .. } | Request::Build(_) => return None,
+            };
+            (self.of(header, now) >= time).then_some(is_final)
         };
         self.held.iter().filter_map(long).max()
     }

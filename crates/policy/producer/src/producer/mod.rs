@@ -34,7 +34,8 @@ pub struct Producer {
     /// A follower is its owner's check on the validators, so it takes their word for no signature.
     is_follower: bool,
     standing: Standing,
-    fell_behind_at: Height,
+    /// When it last said that it had fallen behind.
+    fell_behind_at: Option<Duration>,
     /// The latest height for which this node has seen a proposal with steps, and how many.
     proposals: (Height, u32),
     /// The requests that have no job yet, in order.
@@ -93,7 +94,7 @@ impl Producer {
             is_alone,
             is_follower: identity.is_none(),
             standing: Standing::default(),
-            fell_behind_at: 0,
+            fell_behind_at: None,
             proposals: (0, 0),
             waiting: VecDeque::new(),
             preparing: None,
@@ -250,10 +251,12 @@ impl Producer {
     fn tick(&mut self, tip: Height) {
         let Some(state) = self.forks.committed() else { return };
         let (tip, system) = (tip.max(state.height()), state.system());
-        // A notarized block may be final without this node having heard, so it asks its peers once.
-        if let Some((is_final, height)) = self.waits.longer_than(self.params.budget() * 3 / 4, self.now)
-            && (mem::replace(&mut self.fell_behind_at, height) != height || is_final)
+        // A block may become final without this node hearing of it, as when its disk stalls. So it keeps asking its peers.
+        let budget = self.params.budget();
+        if let Some(is_final) = self.waits.longer_than(budget * 3 / 4, self.now)
+            && (is_final || self.fell_behind_at.is_none_or(|at| self.now >= at + budget / 2))
         {
+            self.fell_behind_at = Some(self.now);
             self.standing.fell_behind(!self.is_cold && self.reports.is_slow(self.rate()));
             self.outputs.push(Output::FellBehind);
         }

@@ -163,17 +163,7 @@ fn sync_before_dear_steps(check_longest: fn(Duration)) {
 
 #[test]
 fn a_validator_that_waits_for_staging_after_damage_keeps_its_budget_and_catches_up() {
-    damage_after_a_report(drop);
-}
-
-#[test]
-#[should_panic(expected = "known issue: lost-staging")]
-fn known_issue_a_block_fits_the_budget_after_damage_to_what_was_reported() {
-    damage_after_a_report(fits_with_wait);
-}
-
-/// It has just restarted, and its staged files are damaged after it has reported them.
-fn damage_after_a_report(check_longest: fn(Duration)) {
+    // It has just restarted, and its staged files are damaged after it has reported them.
     simulate(async |cluster| {
         model(cluster, OTHERS, USUAL, 6);
         let enactment = cluster.upgrade_at_full_pace().await;
@@ -190,7 +180,7 @@ fn damage_after_a_report(check_longest: fn(Duration)) {
         let has_grown = |name: &&String| !committed.contains(&(size(name), name.to_string()));
         assert!(segments(cluster).iter().rev().filter(has_grown).any(|newest| damage(cluster, newest)));
         assert!(works(cluster, 3, enactment..enactment + 7).all(|work| work.total() <= BUDGET));
-        check_longest(catches_up(cluster, 0, enactment + 7).await);
+        fits_with_wait(catches_up(cluster, 0, enactment + 7).await);
     });
 }
 
