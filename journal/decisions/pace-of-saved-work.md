@@ -62,6 +62,17 @@ On real processes, with `bad_day.py local --validators 4 --accounts 4000000`: 2 
 The half-speed leader took half as many steps as the others, since no rate counts above a leader's own. By that pace the bad day with nothing converted takes about 38 blocks, or 230 s. That is a projection.
 **The old pace has no figure on these cases.** Its one run shared the machine with the whole test suite, and its blocks overran before H.
 
+## On 60 machines
+
+One run before and one after, with the landing's other changes too, so no gain here is this rule's alone.
+
+| Upgrade | Before | After | Its steps |
+|---|---|---|---|
+| v2 | 4 blocks | 3 | 334 362 452 |
+| The fold | 18 blocks | **15, or 90 s,** with 52 overruns from H to F | 14 31 31 31 237 371 299 179 110 29 90 83 14 129 45 |
+
+**The fold misses both its 60 s and the budget.** The giant took four blocks. The chunks then shrank as the levelling bound demands, and still most of the absent validators took 2 to 3 s for the three after the first, and many for the last two. So the bound is too loose for the budget, and already too tight for the pace. Only cheaper levelling inside a replayed block can meet both.
+
 ## Wrong guesses
 
 - I expected the saved reach to cost nothing once all was staged. That holds for v2. In a fold the giant's blocks pass while the absent validators' work falls behind, and levelling it in a block costs about a second for each block of lag. The thirds after the giant would take 2 to 3 s each.
