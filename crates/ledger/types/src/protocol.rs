@@ -152,7 +152,7 @@ pub struct Rules {
     /// The text of an error weighs the memory that nodes keep it in, once in each block.
     pub bounds_failures: bool,
     /// A file's records count their time from its latest, and a record outlasts every repeat that had begun when its time was up.
-    /// No block holds a call that may be a copy of a payment from before protocol 6.
+    /// No block holds a call that a search of 256 starts shows to be a copy of a payment from before protocol 6.
     pub keeps_payment_records: bool,
     /// No change of protocol or block time lands between an upgrade's decision and its height.
     pub keeps_upgrade_terms: bool,

@@ -69,7 +69,7 @@ impl Screen {
             tracing::warn!(
                 height,
                 steps,
-                "withheld a vote from a block with a wrong timestamp, a harmful motion, a void call or unstaged steps"
+                "withheld a vote from a block with a wrong timestamp, a harmful motion, a void or repeated call, or unstaged steps"
             );
             drop(pass.subscribe().wait_for(|pass| *pass >= Pass::MayRun).await);
         }
