@@ -120,6 +120,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [new-registers-never-compared.md](checks/new-registers-never-compared.md) | Nothing compared a call or a query that reads a new register |
 | [random-load-trips-the-drill.md](checks/random-load-trips-the-drill.md) | A drill's test failed when its random load found the planted bug |
 | [rebuilt-schedule.md](checks/rebuilt-schedule.md) | A schedule that was built anew passed when wrong, and failed when sound |
+| [rehearsal-in-a-fold-with-shorter-blocks.md](checks/rehearsal-in-a-fold-with-shorter-blocks.md) | A rehearsal in the middle of a fold fails with shorter blocks |
 | [rehearsal-waited-for-a-quorum.md](checks/rehearsal-waited-for-a-quorum.md) | A rehearsal on a chain's snapshot swept at a fraction of the pace |
 | [rehearse-counts-non-members.md](checks/rehearse-counts-non-members.md) | `rehearse` failed a right module if an account's owner was no member |
 | [rehearse-fails-after-key-rotation.md](checks/rehearse-fails-after-key-rotation.md) | `rehearse` failed after a member had rotated its key |
@@ -585,6 +586,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 |---|---|
 | [full-disk-fused-access-log.md](privacy/full-disk-fused-access-log.md) | After a full disk, the access log joined a good line to a torn one |
 | [member-lost-outcomes-with-pruned-blocks.md](privacy/member-lost-outcomes-with-pruned-blocks.md) | A member got no outcome after 16 blocks, on nodes that keep few |
+| [old-leaders-copy-slows-mixed-chain.md](privacy/old-leaders-copy-slows-mixed-chain.md) | A copy of an old payment makes a chain of two releases lose blocks |
 | [older-payment-ran-again.md](privacy/older-payment-ran-again.md) | A payment from before protocol 6 ran again with another start (L7, L8) |
 | [row-of-merges-hid-a-payment.md](privacy/row-of-merges-hid-a-payment.md) | A long row of merges hid an old payment from its payee |
 | [stalled-keys-add-revived-a-key.md](privacy/stalled-keys-add-revived-a-key.md) | A stalled `keys add` brought back a key that had been revoked |
@@ -764,6 +766,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [cut-in-short-cut-erases-history.md](storage/cut-in-short-cut-erases-history.md) | Losing the links during the short cut erased a validator's history |
 | [damaged-block-gaps-archive.md](storage/damaged-block-gaps-archive.md) | A flipped bit left a gap in the archive |
 | [emptied-bucket-passes-check.md](storage/emptied-bucket-passes-check.md) | An archive that had lost every file of blocks began again in silence |
+| [failed-writeback-then-reboot.md](storage/failed-writeback-then-reboot.md) | A failed write, already mended, stops the chain at the next reboot |
 | [failed-writes-end-the-process.md](storage/failed-writes-end-the-process.md) | Writes that failed for a few seconds ended the node's process |
 | [filled-gap-stays-pruned.md](storage/filled-gap-stays-pruned.md) | A follower denied blocks that its archive had |
 | [founding-on-damaged-genesis.md](storage/founding-on-damaged-genesis.md) | The ceremony founded a chain on a damaged genesis folder |

@@ -73,3 +73,4 @@ Each change to an existing test or judge, with its reason and a second reader's 
 | [for-0.10.0-fold.md](for-0.10.0-fold.md) | Tests that changed when payments in a fold stopped moving entries |
 | [for-0.10.0-shadow.md](for-0.10.0-shadow.md) | A test that changed with the faster shadow run |
 | [for-0.10.0-lead.md](for-0.10.0-lead.md) | Tests that the change of allocator and the last merges changed |
+| [for-0.10.0-reading-of-the-speed-work.md](for-0.10.0-reading-of-the-speed-work.md) | Reading of the tests that changed with the speed work of 0.10.0 |

@@ -98,3 +98,5 @@ What was measured, tried and read, and what that showed.
 | [cost-of-the-first-fixes-for-0.10.0.md](cost-of-the-first-fixes-for-0.10.0.md) | What the first fixes for 0.10.0 cost |
 | [first-fixes-for-0.10.0.md](first-fixes-for-0.10.0.md) | The first fixes for 0.10.0: what is open, what was measured and what was not |
 | [bad-day-for-0.10.0.md](bad-day-for-0.10.0.md) | The bad day on 60 machines, for 0.10.0 |
+| [speed-of-0.10.0-beside-0.9.0.md](speed-of-0.10.0-beside-0.9.0.md) | The speed of 0.10.0 beside 0.9.0 |
+| [speed-work-for-0.10.0.md](speed-work-for-0.10.0.md) | The work on speed for 0.10.0: what is open, what was measured and what was not |
