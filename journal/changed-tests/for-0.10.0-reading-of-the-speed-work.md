@@ -8,7 +8,7 @@ The reader is a model that wrote none of the changes. It read from e979b8d5 **up
 
 | Place | Change | Verdict |
 |---|---|---|
-| The wait for warm caches, in `WorkLog::record` | 10e75478 and the manual say that it counts in `recovery_ms`. It is added after the log line, the count of overruns and the stored `Work`, and is then dropped | **FORBIDDEN.** No report has it. 0.9.0 did not count it either, but figures of returns are now given as if it were counted. Add it in `with_ahead`, which runs before all three, and test that a noted wait shows in `recovery` and as an overrun. Until then, the overruns in `coming-back.md` are lower bounds |
+| The wait for warm caches, in `WorkLog::record` | 10e75478 and the manual say that it counts in `recovery_ms`. It is added after the log line, the count of overruns and the stored `Work`, and is then dropped | **FORBIDDEN.** No report has it. 0.9.0 did not count it either, but figures of returns are now given as if it were counted. Add it in `with_ahead`, which runs before all three, and test that a noted wait shows in `recovery` and as an overrun. Until then, the overruns in `before-the-first-block.md` are lower bounds |
 | `finds_older_copy`, in `is_harmless` | Under protocol 6, a proposal may not run until this search ends. It takes up to 0.5 ms of a core for each call outside an envelope, while older long lives are on record | **FORBIDDEN.** The block's result waits for it, and no report has it. Under protocol 7 the same search is part of the execution. Time it, and note it as that block's wait |
 | The gauge | It leaves out every block that a validator replays, since that was spared its signatures | **FORBIDDEN, and small.** It had them all. A machine that is too slow to get level now gives an old figure or none. Record them again, with the signatures' time of its latest checked blocks, or at least whenever they are slower than its present figure |
 | The first block after a start | It waits for the headers, and now for its own reads by key, outside its time | Narrowly allowed. That wait had the same bound of four block times before, and was not counted then. The budget still does not cover it |

@@ -148,3 +148,4 @@ Every decision, roughly in order of time. A later one can replace an earlier one
 | [cheap-shadow.md](cheap-shadow.md) | The shadow run repeats a block on what that block has read |
 | [levelling.md](levelling.md) | Making levelling cheap |
 | [pace-of-saved-work.md](pace-of-saved-work.md) | A block carries what every validator has saved |
+| [before-the-first-block.md](before-the-first-block.md) | What a validator does between its start and its first block |

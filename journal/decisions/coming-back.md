@@ -1,67 +1,116 @@
-# What a validator does between its start and its first block
-
-**Decision.** A start writes nothing over itself that saving has made durable. The first missed block waits for the branches and headers, but for the entries only in a fold. Entries are read by key, for the next block while one runs.
-The first block's wait belongs to the start, and any later wait counts in its block.
+# Coming back: signing after a restart, from a disk that may be old or empty
 
 ## The problem
 
-In 0.9.0 a validator that had crashed at H took 23 s to its first replayed block, and its log said that it had read 3.4 GB. On 60 machines as this work began, the two that crashed took 21 s. The usage of one's threads showed where.
+A validator must never cast two conflicting votes in one view: two proposals notarized, or a view both finalized and
+nullified. The library prevents that with a journal, and believes whatever journal it finds. A backup restored, a
+snapshot of a virtual machine, or a replaced disk all look valid. With the library's own behaviour switched back in, a
+leader restored from a backup proposed twice in one view, and 3 of 12 seeds of random faults failed.
 
-| Seconds | What it did |
-|---|---|
-| 12 | It wrote 1,287 MB over themselves and synced them. Opening does that to all bytes since the last checkpoint, because a failed sync can leave bytes that only the page cache has. A splice had just made a third of the staged ledger such bytes |
-| 5 to 6 | It touched 1 GiB of heap, on one thread and before it read anything. These hosts take about 3.5 core-s for a gigabyte |
-| 2 | It read some 200 MB from the disk. The log's 4 GB counted cached bytes too |
-
-**The limit** after a kill is about 2.5 s: 2 s to open and connect, and one block. After a reboot a block needs some 25,000 random reads, which is 8 s at 3,000 a second, and reading 1.9 GB of headers in order takes 15 s.
+The opposite demand is just as firm. After a power loss everywhere, nobody can vouch for anybody, and the chain must
+still restart with no person.
 
 ## Options
 
-| Option | Verdict |
-|---|---|
-| **Skip the runs that saved work has synced** | Chosen. They are still read and checked. Saving uses a new handle, which is not told of an earlier failure, so it now fails if a checkpoint's sync has |
-| Skip what the page cache holds | Not built. Going over a cached gigabyte took 40 ms |
-| **Touch the heap beside the reading, and 768 MiB** | Chosen. The reserve between blocks is 128 MiB, and is given up at once for a block. It used to be held while one ran, which made the heap grow |
-| Wait only for the branches, and read each block by key | Built, and [taken out](../../experiments/replay-by-key). It has the best first block after a reboot, but only while the later blocks' waits of 2 to 3.5 s go uncounted |
-| **Wait for all headers, and read entries by key** | Chosen. The budget goes before the first block's time |
-
-## Figures
-
-On 60 machines, in the upgrade to v2, one run each. The second has all the speed work of that day and another allocator, so only the opening is this work's alone.
-
-| From the start, in seconds | Before | After |
+| Option | Old or empty disk | Power loss everywhere |
 |---|---|---|
-| The two that crashed at H: open and signing | 13.1, 12.5 | 3.4, 2.2 |
-| Their first block | 21.0, 20.8 | 7.1, 5.3 |
-| Level | 32.7, 33.2 | 14.5, 15.5 |
-| The 15 that were away: first block, least, median and most | 5.7, 9.6, 13.3 | 4.1, 6.1, 7.3 |
-| Level | 12.3, 22.9, 39.0 | 8.9, 11.8, 15.1 |
-| Replayed blocks over the budget | 13 of 157 | 3 of 108 |
+| Trust the journal | Double votes (tested) | Restarts |
+| Always abstain until the chain has moved on | Safe | Never restarts (tested: 10 tests fail) |
+| Put a nonce on the chain, and sign above its block | Safe | Never restarts; not built |
+| Abstain; on a stall, resume fully from the record | A leader whose proposal was lost proposes again | Restarts |
+| **Abstain; on a stall, only give up the doubtful views** | One narrow case remains | Restarts, two empty views later |
 
-The three that remain were all on the two that crashed, which had none before. They took 2.0 to 2.4 s.
+The fourth was the starting design. The fifth costs 0.3 s after a power loss in simulation, and leaves only one kind
+of conflict possible: a lost vote to finalize against a new vote to nullify.
 
-Here, one of four validators had 7.5 GiB and a disk of 125 MiB/s and 3,000 operations a second, with 20 million accounts and no migration. These runs are a weak comparison. The machine's load was 10 to 200, the builds did not all take turns, and the absences were 18 or 30 s. All used mimalloc.
+[The rules and their argument](../../crates/node/signer/src/argument.md) are beside the code.
 
-| Seconds | First block | Level | Overruns |
-|---|---|---|---|
-| A kill, before | 6.2, 5.0, 4.3 | 8.5, 6.4, 7.2 | 0 |
-| A kill, chosen, beside the whole CI on the same cores | 8.2, 8.4, 9.6 | 13.3, 12.5, 13.3 | 1, 0, 0 |
-| A reboot, before | 26.1, 25.3 | 30.3, 29.3 | 0 |
-| A reboot, by key; the second half warm | 9.4, 5.0 | 26.0, 18.9 | None counted. Four waits of about 2 to 3.5 s in the second |
-| A reboot, an early form of the chosen | 26.9 | 32.7 | 0 |
-| A reboot, chosen, beside the CI | 22.1, 18.9 | 25.3, 22.5 | 0, 0 |
+## Later findings
 
-In the last of these, the load failed its check of the budget on two of the other validators, with four blocks of 2.1 to 2.3 s.
-So these runs show no gain after a kill. Their blocks were slower too, and the 60 machines are the better evidence.
+### A restored quorum
 
-## What stands in the way
+Three of four homes were backed up at one moment, and put back some blocks later while the fourth was down. On 0.4.0, with real processes, they
+served height 14 within 5 s although 18 had been final, and went on. When the fourth came, it was the one that halted. With emptied homes they began
+again at height 1 under the same id. Each had a quorum of answers, and no answer held a later vote.
 
-- **After a reboot the first block misses 10 s.** The disk allows that or the budget, and not both.
-- **The goal of 4 s after a kill is missed.** The first block waits for the warming, which took 2.0 to 4.6 s. I take most of that to be the touching of the heap.
-- **I could not tell whether that touching still helps.** jemalloc came afterwards, and keeps freed memory for the threads of one arena. The thread that touches it may share none with a block's. It needs alternating runs with `HEAP_BYTES` at 0, and with one arena.
-- Reading for the next block has not been timed on a ledger beyond memory, or in a fold.
+| Option | A restored quorum | A power loss on all, f gone for good |
+|---|---|---|
+| Always wait for all n | Safe | Needs a person |
+| Wait a bounded time for the silent | Safe only if one returns in time | Later by that time |
+| **Know a copy, and wait without bound only then; otherwise a bounded time** | Safe, apart from disk images | Later by 12 s |
+
+How a home knows that it is a copy:
+
+| Option | Why not |
+|---|---|
+| Its path, or the machine's id | Backups are put back to the same path |
+| The inode of a file | ext4 reuses the number at once |
+| A file's change time is after its modification time | `chown -R` does that too, and Kubernetes runs it at every mount |
+| One file that holds its own creation time | `rsync` skips it, and `cp` overwrites it in place |
+| **Files named after their creation time, one replaced at every block** | Chosen. It costs a create, a rename and an unlink a block, with no sync |
+
+The bounded wait was first 15 s. With f absent and a notarized block that few had executed, the simulated restart then took 20.7 s, over the goal of three
+blocks. It is 12 s.
+
+Resuming by itself once all n have answered, although records are contradicted, was rejected. The restored quorum may have finalized blocks while the
+intact validator was away, and then nobody would know that payments were lost.
+
+### A liar at the founding
+
+Before the wait for records, one liar of four could stop a new chain. It answered two validators, which had all three answers and began at
+once. It withheld its answer from the third, which waited its 2 s. By then the liar and the two had made a certificate, so the third
+got T above 2 and no record for the views up to it. The liar then stopped voting.
+
+| Option | Safety | Liveness |
+|---|---|---|
+| The late one counts only the answers that showed no certificate | Weaker: a certificate that comes within the 2 s no longer stops an emptied disk | Fixed |
+| Begin only when all n have a record | The same | Any one validator can prevent the founding |
+| **The early ones wait for those that have answered** | The same | Fixed. A liar can delay the founding by 10 s |
+
+Only the last was built. **It is safe** because it only withholds signatures: T and S are computed as before, from no fewer answers.
+The 2 s now count from a quorum's answers and not from the process's start, which only lengthens that wait. Otherwise two validators that had
+been up for long would begin as soon as the liar came, a moment before the fourth.
+
+**It is live** if each honest validator answers the others within 2 s of their hearing a quorum, and hears a quorum itself within 8 s. Every certificate needs an
+honest signer. That signer has every honest validator's answer, and waits until each says that it has a record, which it says only once
+the mark is synced. Until then no certificate exists, so no liar can show one, and each finds the chain new and writes S = 3. A liar speaks only for
+itself. The first certificate ends the wait, so validators of 0.3.0, which do not wait, leave a mixed founding as it was.
+
+**A validator that really misses the founding cannot be helped.** Say that A, B and a liar have begun, view w is notarized and stalls, and D comes with an empty disk. In a second
+history D took part, voted to finalize w, and was emptied. Only the liar got that vote. A and B need hold no other of D's either, since the three made every
+certificate. D sees the same in both. The first needs its nullify in w, and in the second that is a double vote. Only a word from outside the disk,
+"this key has never signed", could tell them apart, and it would be restored or repeated by mistake like the flag below.
+
+### Readiness
+
+`/readyz` first meant only "answers clients", and the manual said to wait for `voting` as well. An outside client emptied
+four validators in turn, each after the one before was ready, as an orchestrator would. Each was ready within 2 s, none had
+voted yet, and the chain stopped for good. Now a validator is ready only if its record covers the current view. Waiting for
+`voting` in every case would also be safe, but would add three views to each ordinary restart.
+
+## Attacks
+
+`crates/node/consensus/tests/network/coming_back.rs` has the scenarios. `random_faults.rs` mixes crashes, power losses, cuts, slow machines,
+and one node's old and empty disks, on 4, 5 and 7 validators. Every run fails on a fork, a double vote or a lasting
+stall. 2,000 seeds of the random faults passed.
+No test has a peer that forges or withholds answers; only unit tests cover the thresholds.
+
+| Planted bug | Caught by |
+|---|---|
+| No rules, as in the library | 7 tests, one by a double vote |
+| Any journal counts as a record | An old or empty disk stays silent on a stalled chain |
+| Evidence is ignored | The same |
+| A new chain needs no quorum | An emptied disk is not taken for a new chain |
+| Never resume | 10 tests, by stalling |
+| Resume fully | At first by none: peers' nullify votes arrived before the second proposal. A test now checks the doubtful views' votes |
+| Nobody waits for a record | A liar cannot keep a validator out of the founding |
+| No muting | An abstainer's views cost no time |
 
 ## Wrong guesses
 
-- From the log I expected the 23 s to be reading. A ledger without a migration did not show them at all.
-- I blamed the heap's growth on mimalloc's arenas, and one of 8 GiB grew as fast. Its map then showed 820 MiB in pages that threads kept for themselves. [heap-of-many-threads.md](heap-of-many-threads.md) has the rest.
+- "It has a journal" is not "it has a record". An emptied disk has a journal again after one view, hence the mark.
+- A flag for "new chain" seemed necessary, and would have been restored along with any backup of a fresh home. Making
+  the first two views empty removed the need.
+- Giving up two views looked free. With one of four dead and another restarting, the two running validators waited out
+  both views, and finality took 18.7 s, over the goal of three blocks. Ending a view once it cannot reach a quorum
+  brought that to 6.3 s.

@@ -47,7 +47,7 @@ This ran on 60 other hosts at 57e72918, which counts every wait. Seeding took th
 | Overruns; the worst | 86 | 21; 2.6 s | |
 | p99 in the migration | 8.0 s | 7.4 s | 10 s |
 
-That is the cost of putting the budget before the pace. Blocks took 11 to 30 steps, which is what the absent region was expected to convert in a replay, and the others idled for 68% of the time. All 21 overruns were replays that waited 0.9 to 2 s for staging, and ten were on one host. So the bound is both too tight for the must and too loose for that host.
+That is the cost of putting the budget before the pace. Blocks took 11 to 30 steps, which is what the absent region was expected to convert in a replay, and the others idled for 68% of the time. All 21 overruns were replays that waited 0.9 to 2 s for staging, and 11 were on one host. So the bound is both too tight for the must and too loose for that host.
 **`load` still passed this run,** since it does not fail a block that overruns only by such a wait.
 
 | Phase | Machines | Half | 90% | Last | The last three |

@@ -21,7 +21,7 @@ Protocol 7 is still open. [The runs on 60 machines](bad-day-for-0.10.0.md) say w
 | [Hints](../decisions/work-ahead.md) | 1.25 over the same build, and 1.13 over 0.9.0 | Alternating |
 | [Declined shards](../decisions/declining-shards.md) | Half the bytes, and no time on one machine | 20 validators |
 | [Sealed signatures](../decisions/sealed-signatures.md) | 1.42 in a replay, without IFMA | By subtraction |
-| [No second write of saved work](../decisions/coming-back.md) | From 21 s to 5 and 7 after a crash at H | One run each, with all other changes |
+| [No second write of saved work](../decisions/before-the-first-block.md) | From 21 s to 5 and 7 after a crash at H | One run each, with all other changes |
 | [jemalloc](../decisions/heap-of-many-threads.md) | A heap of 1.2 GiB in place of 2.8 to 5.3, with 59 peers | Hosts side by side |
 | [The shadow run](../decisions/cheap-shadow.md) | 4.35 for v2, and about 2 before a fold | Alternating |
 | [Amended headers](../decisions/amended-headers.md) | Half the time and weight of a fold's block, on accounts of 7 KB | Four runs on a busy machine |
